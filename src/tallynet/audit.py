@@ -83,8 +83,8 @@ def audit_round(
         return
     _check_tally(tally, record, genesis.settings)
     report_result("tally: it has the record's tally_digest")
-    _check_labels(client.get_labels(round_number, timeout), tally)
-    report_result("labels: each is the majority class of its row of the tally")
+    _check_labels(client.get_labels(round_number, timeout), tally, genesis.settings)
+    report_result("labels: each is the one that its row of the tally gives")
     if vote_directory is not None:
         _check_votes(vote_directory, record, tally, genesis.settings)
         report_result(f"votes: the tally is the sum of {len(record.participants)} vote files")
@@ -250,8 +250,8 @@ def _check_tally(tally: Tally, record: RoundRecord, settings: Settings) -> None:
         )
 
 
-def _check_labels(labels: Vector, tally: Tally) -> None:
-    expected_labels = tally.compute_labels()
+def _check_labels(labels: Vector, tally: Tally, settings: Settings) -> None:
+    expected_labels = tally.compute_labels(settings.first_averaged_probe)
     if len(labels) != len(expected_labels):
         raise MismatchError("labels", f"there are {len(labels)}; expected {len(expected_labels)}")
     if len(probes := np.flatnonzero(labels != expected_labels)):

@@ -41,7 +41,7 @@ def test_options_reach_every_peer(tmp_path):
     options = (
         "--peers 2 --first-port 5000 --first-api-port 6000 --probes 9 --classes 3 "
         "--straggler-timeout 0.5 --quorum-percent 70 --cohort-minimum-percent 10 "
-        "--retained-rounds 5 --task-digest abc --holders-per-cell 8"
+        "--retained-rounds 5 --task-digest abc --averaged-probes 4 --holders-per-cell 8"
     )
     run_command("cluster", "init", tmp_path / "new/cluster", *options.split())
     peer = load_peer_directory(tmp_path / "new/cluster/peers/0001")
@@ -49,6 +49,7 @@ def test_options_reach_every_peer(tmp_path):
     assert peer.genesis.settings == Settings(
         probe_count=9,
         class_count=3,
+        averaged_probe_count=4,
         straggler_timeout_seconds=0.5,
         quorum_percent=70,
         cohort_minimum_percent=10,

@@ -119,6 +119,11 @@ SEEDED_BUGS = {
             )
         ],
     ),
+    "averaged_probes_take_the_plurality": SeededBug(
+        {"exact_tally"},
+        [Patch(combine_inputs, "settings.first_averaged_probe", "None")],
+        lambda scenario: scenario.genesis.settings.averaged_probe_count > 0,
+    ),
     "quorum_is_one_too_low": SeededBug(
         {"quorum"},
         [Patch(Registry.compute_quorum, "quorum_percent)", "quorum_percent) - 1 or 1")],

@@ -6,6 +6,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from tallynet.simulation import reference
 from tallynet.tally.histogram import Tally, concatenate_tallies, count_votes, merge_tallies
 from tallynet.tally.vector import ABSTAIN, Vector, split_range
 
@@ -43,6 +44,27 @@ def test_tie_goes_to_the_lowest_class_and_empty_row_abstains() -> None:
     votes = np.array([[7, -1, -1, -1], [3, -1, -1, -1], [-1, -1, 0, -1]], np.int32)
     assert count_votes(votes, 0).compute_labels().tolist() == [3, -1, 0, -1]
     assert count_votes(votes[:0], 0).compute_labels().tolist() == [-1] * 4
+
+
+@pytest.mark.parametrize("averaged_count", [0, 1, 7])
+def test_averaged_labels_of_any_range_match_the_naive_reference(
+    votes: Vector, averaged_count: int
+) -> None:
+    tally, averaged_count = count_votes(votes, 0), min(averaged_count, votes.shape[1])
+    parts = [tally.select_rows(*bounds) for bounds in pairwise(split_range(0, tally.stop, 3))]
+    labels = np.concatenate([part.compute_labels(tally.stop - averaged_count) for part in parts])
+    assert labels.tolist() == reference.compute_labels(count_naively(votes), averaged_count)
+
+
+def test_mean_excludes_abstentions_and_rounds_half_to_even() -> None:
+    votes = np.array([[0, 0, 1, 0, -1, -1], [9, 1, 2, 1, -1, -1], [9, -1, -1, 1, 5, -1]], np.int32)
+    assert count_votes(votes, 0).compute_labels(0).tolist() == [6, 0, 2, 1, 5, -1]
+    assert count_votes(votes, 0).compute_labels(1).tolist() == [9, 0, 2, 1, 5, -1]
+
+
+def test_sum_of_an_averaged_row_exceeds_32_bits() -> None:
+    votes = np.repeat(np.array([[2**24 - 1], [2**24 - 3]], np.int32), 1000, axis=0)
+    assert count_votes(votes, 0).compute_labels(0).tolist() == [2**24 - 2]
 
 
 def test_counts_exceed_16_bits() -> None:

@@ -59,6 +59,12 @@ def cluster() -> None:
 @click.option("--probes", "probe_count", default=DEFAULTS.probe_count, help="Length of a vote.")
 @click.option("--classes", "class_count", default=DEFAULTS.class_count, help="Number of classes.")
 @click.option(
+    "--averaged-probes",
+    "averaged_probe_count",
+    default=DEFAULTS.averaged_probe_count,
+    help="Number of last probes whose label is the mean of the votes. A bridge needs them.",
+)
+@click.option(
     "--straggler-timeout",
     "straggler_timeout_seconds",
     default=DEFAULTS.straggler_timeout_seconds,

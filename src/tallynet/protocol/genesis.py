@@ -15,6 +15,10 @@ class Settings(Struct, frozen=True, kw_only=True):
 
     probe_count: int = 50_000
     class_count: int = 32_000
+    # The label of each of this many last probes is the rounded mean of its votes, not their
+    # plurality. It is 0 because only a task with a bridge merges parameters; such a task supplies
+    # the value. See journal/bridge.md.
+    averaged_probe_count: int = 0
     straggler_timeout_seconds: float = 30.0
     quorum_percent: int = MINIMUM_QUORUM_PERCENT
     # Share of each cohort that a final round must include. It prevents a result that is skewed by
@@ -37,6 +41,7 @@ class Settings(Struct, frozen=True, kw_only=True):
         limits = {
             "probe_count": (1, 1_000_000),
             "class_count": (2, 2**24),
+            "averaged_probe_count": (0, self.probe_count),
             "straggler_timeout_seconds": (0, 7 * 86_400),
             "quorum_percent": (MINIMUM_QUORUM_PERCENT, 100),
             "cohort_minimum_percent": (0, 100),
@@ -50,6 +55,10 @@ class Settings(Struct, frozen=True, kw_only=True):
         for name, (minimum, maximum) in limits.items():
             if not minimum <= (value := getattr(self, name)) <= maximum:
                 raise ValueError(f"{name} is {value}; expected {minimum} to {maximum}")
+
+    @property
+    def first_averaged_probe(self) -> int:
+        return self.probe_count - self.averaged_probe_count
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):

@@ -7,6 +7,7 @@ import numpy as np
 
 from tallynet.protocol.cell_log import combine_coverage
 from tallynet.protocol.decision import hash_digests
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages import TaskResult
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.task_graph import Edge, TaskKind
@@ -32,7 +33,9 @@ class Output:
         return replace(self, tally=self.tally.select_rows(edge.start, edge.stop))
 
 
-def combine_inputs(kind: TaskKind | None, inputs: Sequence[Output]) -> Output | None:
+def combine_inputs(
+    kind: TaskKind | None, inputs: Sequence[Output], settings: Settings
+) -> Output | None:
     """Run a task of `kind`; None stands for a client's read of tally rows.
 
     Return None if ranges that must cover the same votes do not. That takes faults beyond the
@@ -47,9 +50,8 @@ def combine_inputs(kind: TaskKind | None, inputs: Sequence[Output]) -> Output | 
         return None
     first = Output(inputs[0].voter_count, inputs[0].coverage)
     if kind is TaskKind.LABEL:
-        return replace(
-            first, labels=tallies[0].compute_labels(), digest=tallies[0].compute_digest()
-        )
+        labels = tallies[0].compute_labels(settings.first_averaged_probe)
+        return replace(first, labels=labels, digest=tallies[0].compute_digest())
     if kind is TaskKind.GATHER:
         labels = np.concatenate([item.labels for item in inputs if item.labels is not None])
         return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))

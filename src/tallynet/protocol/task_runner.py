@@ -222,7 +222,7 @@ class TaskRunner:
             if len(inputs) == len(job.inputs):
                 job.inputs = {}
                 kind = None if job.task is None else self._graph.get_kind(job.task)
-                self._finish_job(job, combine_inputs(kind, inputs))
+                self._finish_job(job, combine_inputs(kind, inputs, self._context.settings))
 
     def _finish_job(self, job: _Job, output: Output | None) -> None:
         context, job.output = self._context, output

@@ -155,7 +155,7 @@ class PromiseChecker:
             raise ViolationError("acknowledgement", detail)
         vectors = [submissions[vote].vector for vote in counted.items()]
         rows = reference.count_rows(vectors, self._settings.probe_count)
-        labels = reference.compute_labels(rows)
+        labels = reference.compute_labels(rows, self._settings.averaged_probe_count)
         if reference.hash_integers(labels) != final.labels_digest:
             raise ViolationError("exact_tally", f"the labels are not {labels} in {decision}")
         self.rounds[round_number] = FinalRound(decision, counted, rows, labels)

@@ -4,6 +4,7 @@ import hashlib
 import struct
 from collections import Counter
 from collections.abc import Sequence
+from fractions import Fraction
 from itertools import pairwise
 
 Row = list[tuple[int, int]]  # (class, count), by ascending class
@@ -16,8 +17,18 @@ def count_rows(vectors: Sequence[list[int]], probe_count: int) -> list[Row]:
     ]
 
 
-def compute_labels(rows: list[Row]) -> list[int]:
-    return [min(row, key=lambda entry: (-entry[1], entry[0]), default=(-1, 0))[0] for row in rows]
+def compute_labels(rows: list[Row], averaged_probe_count: int = 0) -> list[int]:
+    boundary = len(rows) - averaged_probe_count
+    return [*map(_compute_plurality, rows[:boundary]), *map(_compute_mean, rows[boundary:])]
+
+
+def _compute_plurality(row: Row) -> int:
+    return min(row, key=lambda entry: (-entry[1], entry[0]), default=(-1, 0))[0]
+
+
+def _compute_mean(row: Row) -> int:
+    values = [value for value, count in row for _ in range(count)]
+    return round(Fraction(sum(values), len(values))) if values else -1
 
 
 def hash_integers(values: Sequence[int]) -> bytes:

@@ -111,11 +111,13 @@ def generate_scenario(seed: int) -> Scenario:
     random = Random(f"scenario {seed}")
     (size_range,) = random.choices(list(_PEER_COUNT_SHARES), list(_PEER_COUNT_SHARES.values()))
     peer_count = random.randint(*size_range)
+    settings = _generate_settings(random, peer_count)
+    if seed % 10 == 4:  # No recorded seed ends in 4. A separate generator keeps the other draws.
+        averaged_count = Random(f"averaging {seed}").randint(1, settings.probe_count)
+        settings = structs.replace(settings, averaged_probe_count=averaged_count)
     scenario = Scenario(
         seed=seed,
-        genesis=Genesis(
-            _generate_settings(random, peer_count), b"", _generate_members(random, peer_count)
-        ),
+        genesis=Genesis(settings, b"", _generate_members(random, peer_count)),
         max_latency_seconds=random.choice([0.001, 0.02, 0.1, 0.3]),
         max_sync_seconds=random.choice([0.001, 0.02, 0.2]),
         max_flush_delay_seconds=random.choice([0, 0, 0.02]),

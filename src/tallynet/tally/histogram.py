@@ -61,12 +61,22 @@ class Tally:
         classes, counts = self.classes[entries], self.counts[entries]
         return Tally(start, stop, self.voter_count, offsets - offsets[0], classes, counts)
 
-    def compute_labels(self) -> Vector:
-        """Return each row's most frequent class: the lowest on a tie, ABSTAIN for an empty row."""
+    def compute_labels(self, first_averaged_probe: int | None = None) -> Vector:
+        """Return each row's most frequent class: the lowest on a tie, ABSTAIN for an empty row.
+
+        From `first_averaged_probe` on, the label is the row's mean class, rounded half to even.
+        """
         labels = np.full(self.stop - self.start, ABSTAIN, np.int32)
         rows = self.row_lengths.nonzero()[0]
-        scores = (self.counts.astype(np.int64) << _INT32_BITS) | (_CLASS_MASK - self.classes)
+        counts = self.counts.astype(np.int64)
+        scores = (counts << _INT32_BITS) | (_CLASS_MASK - self.classes)
         labels[rows] = ~np.maximum.reduceat(scores, self.row_offsets[rows]) & _CLASS_MASK
+        if first_averaged_probe is not None and first_averaged_probe < self.stop:
+            rows = rows[rows >= first_averaged_probe - self.start]
+            vote_counts = np.add.reduceat(counts, self.row_offsets[rows])
+            sums = np.add.reduceat(counts * self.classes, self.row_offsets[rows])
+            quotients, remainders = np.divmod(sums, vote_counts)
+            labels[rows] = quotients + (2 * remainders + quotients % 2 > vote_counts)
         return labels
 
     def compute_digest(self) -> bytes:
