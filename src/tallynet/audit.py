@@ -25,7 +25,7 @@ from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
 from tallynet.protocol.registry import Registry
 from tallynet.protocol.serialization import decode_value
-from tallynet.runtime.keys import verify_change
+from tallynet.protocol.signatures import verify_change
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
 

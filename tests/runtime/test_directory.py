@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.signatures import sign_change, verify_change
 from tallynet.runtime.directory import load_peer_directory
-from tallynet.runtime.keys import generate_operator_key, sign_change, verify_change
+from tallynet.runtime.keys import generate_operator_key
 
 
 def test_directory_round_trip_and_file_modes(prepare_network):

@@ -11,9 +11,9 @@ import scipy.sparse
 from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
+from tallynet.protocol.signatures import sign_change
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import MAX_BODY_BYTES
-from tallynet.runtime.keys import sign_change
 from tests.runtime.processes import (
     CLASS_COUNT,
     OPENAPI_DOCUMENT,

@@ -11,6 +11,7 @@ from tallynet.cluster.documents import read_document, stage_directory, write_doc
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
+from tallynet.protocol.signatures import verify_change
 from tallynet.runtime.directory import (
     CONFIG_NAME,
     GENESIS_NAME,
@@ -19,7 +20,7 @@ from tallynet.runtime.directory import (
     create_peer_directory,
 )
 from tallynet.runtime.files import sync_directory, write_new_file
-from tallynet.runtime.keys import generate_peer_key, verify_change
+from tallynet.runtime.keys import generate_peer_key
 
 REQUEST_NAME = "request.json"
 

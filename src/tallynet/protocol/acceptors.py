@@ -1,12 +1,14 @@
 """The peer's two acceptors of an attempt, with their state on disk."""
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
 from tallynet.consensus.acceptor import AcceptorState, apply_request
 from tallynet.consensus.messages import Accept, Reply, Request
 from tallynet.consensus.quorum import Responders
+from tallynet.protocol.change_verifier import list_changes, list_proposed_changes
 from tallynet.protocol.context import Context
 from tallynet.protocol.decision import Final, Proposal
 from tallynet.protocol.disk import Disk
@@ -63,6 +65,12 @@ class FleetAcceptor(DurableAcceptor):
         self._verified: tuple[Proposal, Vector | None] | None = None
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+        callback = partial(self._answer_request, request, send_reply)
+        self._context.verifier.call_when_verified(
+            type(request), list_proposed_changes(request), callback
+        )
+
+    def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if isinstance(request, Accept) and not (
             request.start == 0 and len(request.entries) == 1 and self.verify_entry(*request.entries)
         ):
@@ -92,6 +100,7 @@ class FleetAcceptor(DurableAcceptor):
     def _verify_proposal(self, proposal: Proposal) -> Vector | None:
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
         decision.check_position(epoch.position)
+        self._context.verifier.require_signatures(list_changes(decision))
         if not isinstance(outcome, Final):
             return None
         if len(outcome.coverages) != len(epoch.layout.cells):

@@ -75,7 +75,9 @@ class Attempt:
             messages.ProgressReport: self._handle_progress_report,
             messages.VoteLost: self._proposer.supervisor.handle_lost_vote,
             messages.ClosedSetLost: self._proposer.supervisor.handle_lost_closed_set,
-            messages.ChangeRequest: self._proposer.handle_change_request,
+            messages.ChangeRequest: context.verifier.guard_handler(
+                self._proposer.handle_change_request
+            ),
             messages.RelayRequest: self.relay.handle_request,
             messages.RelayChunk: self.relay.handle_chunk,
             messages.RelayReply: self.relay.handle_reply,

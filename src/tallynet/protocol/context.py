@@ -5,10 +5,11 @@ import random
 from collections import Counter, deque
 from collections.abc import Hashable
 
+from tallynet.protocol.change_verifier import ChangeVerifier
 from tallynet.protocol.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.detector import FailureDetector
 from tallynet.protocol.disk import Disk
-from tallynet.protocol.genesis import Member, Settings
+from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.interface import Effects
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import Message
@@ -21,9 +22,9 @@ class Context:
     """
 
     def __init__(
-        self, settings: Settings, member: Member, disk: Disk, seed: int, now: float, timing: Timing
+        self, genesis: Genesis, member: Member, disk: Disk, seed: int, now: float, timing: Timing
     ) -> None:
-        self.settings = settings
+        self.settings = genesis.settings
         self.certificate = member
         self.member = member  # as registered, that is, with the last measured uplink
         self.measured_uplink_kbps = 0  # set while the registry disagrees with it
@@ -36,6 +37,7 @@ class Context:
         self.height = BOOTSTRAP_HEIGHT
         self.marks: Counter[Mark] = Counter()
         self.detector = FailureDetector(self)
+        self.verifier = ChangeVerifier(self, genesis)
         self.local_messages: deque[Message] = deque()
         self.connections: list[int] = []
         self.deadline = now

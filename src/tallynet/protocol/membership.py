@@ -1,7 +1,4 @@
-"""Joins and removals on their way to a decision.
-
-The driver verifies a signature where a change enters the network: in the handshake or the HTTP API.
-"""
+"""Joins and removals on their way to a decision."""
 
 import math
 from collections.abc import Iterable
@@ -34,7 +31,13 @@ class PendingChanges:
         self._removals: dict[int, tuple[Removal, float]] = {}
 
     def __bool__(self) -> bool:
-        return bool(self._joins or self._removals) and any(self.list_changes())
+        """It runs on every tick and every request, so it stops at the first pending change."""
+        if any(map(self._is_removal_pending, self._removals)) or any(
+            map(self._is_join_pending, self._joins)
+        ):
+            return True
+        self._joins, self._removals = {}, {}
+        return False
 
     def add_changes(
         self, joins: Iterable[Member], removals: Iterable[Removal], lifetime: float | None = None
@@ -47,17 +50,7 @@ class PendingChanges:
         self._removals |= {removal.index: (removal, expiry) for removal in removals}
 
     def list_changes(self) -> tuple[list[Member], list[Removal]]:
-        now, registry = self._context.now, self.registry
-        self._removals = {
-            index: item
-            for index, item in self._removals.items()
-            if now < item[1] and index not in registry.removed
-        }
-        self._joins = {
-            index: item
-            for index, item in self._joins.items()
-            if now < item[1] and registry.is_unused_index(index) and index not in self._removals
-        }
+        self._discard_obsolete_changes()
         return (
             [member for _, (member, _) in sorted(self._joins.items())],
             [removal for _, (removal, _) in sorted(self._removals.items())],
@@ -88,6 +81,26 @@ class PendingChanges:
                 removals = []
         return tuple(joins), tuple(removals)
 
+    def _is_removal_pending(self, index: int) -> bool:
+        return (
+            index in self._removals
+            and self._context.now < self._removals[index][1]
+            and index not in self.registry.removed
+        )
+
+    def _is_join_pending(self, index: int) -> bool:
+        return (
+            self._context.now < self._joins[index][1]
+            and self.registry.is_unused_index(index)
+            and not self._is_removal_pending(index)
+        )
+
+    def _discard_obsolete_changes(self) -> None:
+        self._joins = {i: item for i, item in self._joins.items() if self._is_join_pending(i)}
+        self._removals = {
+            i: item for i, item in self._removals.items() if self._is_removal_pending(i)
+        }
+
 
 class MembershipAgent:
     """Repeats changes to the proposer until they take effect. A joining peer uses any other."""
@@ -107,6 +120,7 @@ class MembershipAgent:
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
         if request.member.index != sender:
             raise RemoteProtocolError(f"peer {sender} asks to join as {request.member.index}")
+        self._context.verifier.require_signatures([request.member])
         self.submit_changes([request.member], [])
 
     def check_timeouts(self) -> None:

@@ -62,7 +62,7 @@ class Peer:
         timing: Timing = DEFAULT_TIMING,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
-        self._context = context = Context(genesis.settings, member, Disk(reader), seed, now, timing)
+        self._context = context = Context(genesis, member, Disk(reader), seed, now, timing)
         self.marks = context.marks
         self._history = history = History(genesis, context.disk)
         self._freshness = Freshness(context)
@@ -78,7 +78,7 @@ class Peer:
             messages.Ping: context.detector.handle_ping,
             messages.Decided: self._handle_decided,
             messages.HistoryRequest: self._catch_up.handle_request,
-            messages.HistoryPage: self._catch_up.handle_page,
+            messages.HistoryPage: context.verifier.guard_handler(self._catch_up.handle_page),
             messages.LabelsRequest: self._labels.handle_request,
             messages.LabelsReply: self._labels.handle_reply,
             messages.Welcome: self._handle_welcome,
@@ -121,6 +121,7 @@ class Peer:
             self._context.schedule_tick()
             return
         self._context.detector.check_timeouts()
+        self._context.verifier.check_timeouts()
         self._catch_up.check_timeouts()
         self._labels.check_timeouts()
         self._talliers.check_timeouts()

@@ -12,6 +12,7 @@ from aiohttp.http import HttpProcessingError
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.protocol.signatures import verify_change
 from tallynet.protocol.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
@@ -31,7 +32,6 @@ from tallynet.runtime.api.parameters import (
     parse_timeout,
 )
 from tallynet.runtime.driver import Driver
-from tallynet.runtime.keys import verify_change
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import (
     ClassRangeError,
