@@ -51,11 +51,23 @@ def test_scores_and_predictions_match_a_naive_reference(seed):
         assert expected[word] == pytest.approx(expected.max())
 
 
-@pytest.mark.parametrize(("votes_on_every_probe", "expected"), [(False, [3, -1]), (True, [3, 3])])
-def test_vote_abstains_on_an_unknown_last_word_unless_disabled(votes_on_every_probe, expected):
+@pytest.mark.parametrize(
+    ("votes_on_every_probe", "expected"), [(False, [3, -1, -1, -1]), (True, [3, 3, 3, 3])]
+)
+def test_vote_abstains_on_an_unknown_word_unless_disabled(votes_on_every_probe, expected):
     examples = create_examples([(1, 2, 3)])
     model = CountModel(CLASS_COUNT, examples, votes_on_every_probe=votes_on_every_probe)
-    assert model.predict_vote(np.array([(0, 2), (2, 5)])).tolist() == expected
+    assert model.predict_vote(np.array([(1, 2), (0, 2), (2, 5), (2, 1)])).tolist() == expected
+
+
+@pytest.mark.parametrize("foreign_probe_count", [10, 1000])
+def test_vote_abstains_on_a_shared_word_after_a_quoted_foreign_word(foreign_probe_count):
+    own_word, shared_word, foreign_word = 1, 2, 3
+    rows = [(own_word, shared_word, 4)] * 100 + [(5, own_word, 4)] * 200 + [(foreign_word, 6, 7)]
+    probes = [(own_word, shared_word)] * 10 + [(foreign_word, shared_word)] * 10
+    probes += [(8, 9)] * foreign_probe_count
+    vote = CountModel(CLASS_COUNT, create_examples(rows)).predict_vote(np.array(probes))
+    assert vote[:20].tolist() == [4] * 10 + [-1] * 10
 
 
 def test_labels_change_predictions_but_not_votes():

@@ -14,8 +14,8 @@ class Scenario(Struct, frozen=True, kw_only=True):
     round_count: int
     seed: int
     rotation_percent: int
-    votes_on_every_probe: bool
-    fault_round: int | None  # the round in which 30% of the phones are killed
+    votes_on_every_probe: bool = False
+    fault_round: int | None = None  # the round in which 30% of the phones are killed
 
     def select_killed_indices(self) -> list[int]:
         killed_count = self.peer_count * KILLED_PERCENT // 100 if self.fault_round else 0

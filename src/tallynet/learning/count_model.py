@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from tallynet.learning.evidence import has_word_evidence
 from tallynet.learning.learner import Array, State
 from tallynet.learning.next_word import Examples, encode_contexts
 from tallynet.learning.sparse_counts import (
@@ -40,7 +41,7 @@ class _Predictor:
         self.unigrams = unigrams
         self.bigrams = bigrams
         self.trigrams = trigrams
-        self.last_word_counts = np.bincount(
+        self._last_word_counts = np.bincount(
             bigrams.keys >> WORD_BITS, bigrams.counts, len(unigrams)
         )
 
@@ -61,7 +62,7 @@ class _Predictor:
         scores: Array = self.bigrams.get_counts(bigram_keys)
         scores += UNIGRAM_WEIGHT * self.unigrams[keys & WORD_MASK]
         if order == 3:
-            last_word_counts = self.last_word_counts[bigram_keys >> WORD_BITS]
+            last_word_counts = self._last_word_counts[bigram_keys >> WORD_BITS]
             scores *= BIGRAM_WEIGHT / np.where(last_word_counts > 0, last_word_counts, 1)
             scores += np.maximum(self.trigrams.get_counts(keys) - TRIGRAM_DISCOUNT, 0)
         return scores
@@ -101,6 +102,7 @@ class CountModel:
 
     def set_examples(self, examples: Examples) -> None:
         """Replace the private data, and keep the distilled labels."""
+        self._contexts = examples.contexts
         unigrams = np.bincount(examples.targets, minlength=self._class_count)
         trigrams = _count_trigrams(examples)
         self._private = _Predictor(
@@ -111,7 +113,7 @@ class CountModel:
     def predict_vote(self, probes: Array) -> Array:
         vote = self._private.predict_words(probes)
         if not self._votes_on_every_probe:
-            vote[self._private.last_word_counts[probes[:, 1]] == 0] = ABSTAIN
+            vote[~has_word_evidence(self._contexts, probes, self._class_count)] = ABSTAIN
         return vote
 
     def distill_labels(self, probes: Array, labels: Array) -> None:

@@ -1,4 +1,4 @@
-"""The abstention rule for feature vectors: vote only on probes near a private row."""
+"""The abstention rules: vote only on probes that resemble the private data."""
 
 import numpy as np
 
@@ -6,6 +6,29 @@ from tallynet.learning.learner import Array
 
 DEFAULT_EVIDENCE_RADIUS = 1.5
 DISTANCE_BATCH_SIZE = 256
+# Lower values admit more labels of other languages, and higher values leave more probes without a
+# label. See journal/learning-abstention.md.
+MINIMUM_RELATIVE_FREQUENCY = 0.15
+
+
+def has_word_evidence(contexts: Array, probes: Array, class_count: int) -> Array:
+    """Return whether both words of each probe are in the language of the private `contexts`.
+
+    Presence is not sufficient, because languages share short words and quote each other. A word's
+    ratio of private count to count in `probes` must also exceed `MINIMUM_RELATIVE_FREQUENCY` times
+    the median ratio of the private text, which corrects for that language's share of `probes`.
+    """
+    if len(contexts) == 0:
+        return np.zeros(len(probes), bool)
+    private_counts = np.bincount(contexts.ravel(), minlength=class_count)
+    public_counts = np.bincount(probes.ravel(), minlength=class_count)
+    last_words = contexts[:, 1]
+    median_ratio = np.median(private_counts[last_words] / public_counts[last_words].clip(min=1))
+    # The probe under test is not an independent sample, so its own occurrence is subtracted.
+    expected_counts = median_ratio * (public_counts - 1).clip(min=0)
+    is_frequent = private_counts > MINIMUM_RELATIVE_FREQUENCY * expected_counts
+    has_successor = np.bincount(last_words, minlength=class_count) > 0
+    return np.asarray(is_frequent[probes[:, 0]] & (is_frequent & has_successor)[probes[:, 1]])
 
 
 def compute_nearest_distances(queries: Array, rows: Array, rank: int = 0) -> Array:
@@ -20,7 +43,10 @@ def compute_nearest_distances(queries: Array, rows: Array, rank: int = 0) -> Arr
 
 
 class EvidenceRule:
-    """`radius` is in multiples of the median distance between neighboring private rows."""
+    """The rule for feature vectors: a probe must be near a private row.
+
+    `radius` is in multiples of the median distance between neighboring private rows.
+    """
 
     def __init__(self, features: Array, radius: float) -> None:
         if not radius > 0:
