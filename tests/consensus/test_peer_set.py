@@ -16,9 +16,20 @@ def test_operations_match_the_builtin_set(seed):
     assert list(left_set - right_set) == sorted(left - right)
     assert (left_set <= right_set, len(left_set)) == (left <= right, len(left))
     assert PeerSet.decode_compact(left_set.encode_compact()) == left_set
+    complement = PeerSet.from_indices(range(limit)) - left_set
+    assert PeerSet.decode_compact(complement.encode_compact()) == complement
+    assert left_set.build_mask(limit).tolist() == [index in left for index in range(limit)]
 
 
-@pytest.mark.parametrize("value", [[-1], [MAX_PEER_INDEX + 1], ["1"], bytes(2**18), 3, None])
+def test_nearly_full_set_is_encoded_as_run_lengths():
+    peers = PeerSet.from_indices(range(40_000)) - PeerSet.from_indices([7, 8])
+    assert peers.encode_compact() == [0, 7, 2, 39_991]
+
+
+@pytest.mark.parametrize(
+    "value",
+    [[-1, 1], [1], [1, 1, 0, 1], [MAX_PEER_INDEX + 1, 1], ["1", 1], bytes(2**18), 3, None],
+)
 def test_invalid_encoding_is_refused(value):
     with pytest.raises(ValueError, match="expected a bitmap"):
         PeerSet.decode_compact(value)

@@ -1,5 +1,6 @@
 import hashlib
 from collections import Counter
+from itertools import islice
 from random import Random
 
 import pytest
@@ -8,15 +9,34 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.delegation import assign_delegates
 from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.layout import Layout
+from tallynet.protocol.partition import Partition
 from tallynet.protocol.registry import Registry
 from tallynet.protocol.task_graph import Task, TaskGraph, TaskKind
 
+DEFAULT_SETTINGS = Settings()
 UPLINKS_KBPS = [256] * 2 + [1_000] * 5 + [5_000] * 3
 
 
 def build_registry(peer_count):
     return Registry(
         tuple(Member(index, b"", "", 0, UPLINKS_KBPS[index % 10]) for index in range(peer_count))
+    )
+
+
+def build_layout(registry, absent=(), absent_at_rebalance=(), settings=DEFAULT_SETTINGS):
+    partition = Partition(
+        settings, registry, registry.indices - PeerSet.from_indices(absent_at_rebalance)
+    )
+    return Layout(settings, partition, registry.indices - PeerSet.from_indices(absent))
+
+
+def list_connections(layout):
+    """Return the relay edges, the task edges and the edges from voters to their cell leaders."""
+    graph, ranked = TaskGraph(DEFAULT_SETTINGS, layout), layout.ranked
+    return (
+        {(ranked[layout.get_parent_node(node)], ranked[node]) for node in range(6, len(ranked))},
+        {(peer, consumer) for peer in ranked for consumer in graph.list_consuming_peers(peer, 2)},
+        {(voter, next(layout.get_cell(voter).iterate_leaders(2))) for voter in ranked},
     )
 
 
@@ -42,28 +62,98 @@ def test_each_voter_and_probe_reaches_the_root_exactly_once(seed):
         gather_radix=random.choice([2, 64]),
     )
     registry = build_registry(random.choice([1, 2, 5, 40, 200]))
-    reachable = [0, *(index for index in registry.members if random.random() < 0.8)]
-    layout = Layout(settings, registry, PeerSet.from_indices(reachable))
+    absent = [index for index in registry.members if index and random.random() < 0.2]
+    layout = build_layout(registry, absent, absent, settings)
     graph = TaskGraph(settings, layout)
 
     assert sorted(voter for cell in layout.cells for voter in cell.voters) == [*registry.members]
-    assert all(holder in reachable for cell in layout.cells for holder in cell.holders)
+    assert not any(holder in absent for cell in layout.cells for holder in cell.holders)
     counts = count_covered_cells(graph, graph.root, 0, settings.probe_count)
     assert len(counts) == len(layout.cells) * settings.probe_count
     assert set(counts.values()) == {1}
 
 
-def test_one_absent_holder_moves_few_voters_to_another_cell():
+def test_rebalance_without_one_holder_moves_few_voters_to_another_cell():
     registry = build_registry(1_000)
-    before = Layout(Settings(), registry, registry.indices)
-    after = Layout(Settings(), registry, registry.indices - PeerSet.from_indices([9]))
+    before, after = build_layout(registry), build_layout(registry, [9], absent_at_rebalance=[9])
     moved = [v for v in registry.members if before.get_cell(v).index != after.get_cell(v).index]
     assert len(moved) < 100
 
 
+def test_churn_keeps_the_cells_and_most_connections():
+    registry, random = build_registry(6_000), Random(0)
+    before, after = (build_layout(registry, random.sample(range(6_000), 60)) for _ in "ab")
+    assert [cell.voters for cell in before.cells] == [cell.voters for cell in after.cells]
+    for old, new in zip(list_connections(before), list_connections(after), strict=True):
+        assert len(new - old) < 0.1 * len(new)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_unreachable_peers_have_no_role_and_cells_stay_durable(seed):
+    random = Random(seed)
+    registry = build_registry(random.choice([100, 300, 1_000]))
+    peers = list(registry.members)
+    absent, absent_at_rebalance = (random.sample(peers, len(peers) // 25) for _ in "ab")
+    layout = build_layout(registry, absent, absent_at_rebalance)
+
+    assert layout.has_enough_replacements()
+    assert sorted(layout.ranked) == sorted(set(layout.iterate_workers(0))) == peers
+    inner_nodes = [node for node in range(len(peers)) if layout.get_child_nodes(node)]
+    servers = {layout.ranked[node] for node in inner_nodes}
+    servers |= {peer for offset in peers for peer in islice(layout.iterate_workers(offset), 4)}
+    servers |= {holder for cell in layout.cells for holder in cell.holders}
+    assert servers.isdisjoint(absent)
+    for cell in layout.cells:
+        assert len(cell.holders) == layout.partition.cell_holder_count
+        assert cell.required_fragment_count - len(cell.voters) * 3 // 10 >= cell.slice_count
+
+
+def test_cell_without_replacements_shrinks_to_its_minimum():
+    registry = Registry(tuple(Member(index, b"", "", 0) for index in range(960)))
+    holders = build_layout(registry).cells[0].holders
+    layout = build_layout(registry, holders[:4])
+    assert layout.has_enough_replacements()
+    assert layout.cells[0].holders[4:48] == holders[4:48]
+    assert sorted(layout.cells[0].holders) == sorted(holders[4:])
+    assert not build_layout(registry, holders[:5]).has_enough_replacements()
+
+
+@pytest.mark.parametrize("peer_count", [1, 5, 200])
+def test_consuming_peers_are_the_first_executors_of_the_consumers(peer_count):
+    settings = Settings(probe_count=100, holders_per_cell=8, merge_radix=4, gather_radix=2)
+    layout = build_layout(build_registry(peer_count), range(7, peer_count, 50), (), settings)
+    graph, edges = TaskGraph(settings, layout), set()
+    tasks = [graph.root]
+    for task in tasks:
+        for edge in graph.list_inputs(task):
+            edges.add(tuple(next(graph.iterate_executors(t, 2)) for t in (edge.task, task)))
+            tasks += [] if edge.task in tasks else [edge.task]
+    assert edges == {(p, c) for p in layout.ranked for c in graph.list_consuming_peers(p, 2)}
+
+
+@pytest.mark.parametrize("peer_count", [2, 200])
+def test_kept_cells_equal_a_search_of_all_slots(peer_count):
+    registry, settings = build_registry(peer_count), Settings(holders_per_cell=8)
+    old, layout = (
+        build_layout(registry, (), (), settings),
+        build_layout(registry, [9], (), settings),
+    )
+    keepers = [
+        {
+            keeper
+            for slot in range(len(cell.holders))
+            for keeper in islice(layout.iterate_keepers(5, cell.index, slot), 3)
+        }
+        for cell in old.cells
+    ]
+    for peer in registry.members:
+        expected_cells = [index for index, peers in enumerate(keepers) if peer in peers]
+        assert layout.list_kept_cells(peer, 5, old.partition, 3) == expected_cells
+
+
 def test_delegates_are_fast_and_evenly_loaded():
     registry = build_registry(1_000)
-    cell = Layout(Settings(), registry, registry.indices).cells[0]
+    cell = build_layout(registry).cells[0]
     delegates = assign_delegates(registry, cell, leader=cell.holders[0])
     assert {registry.members[voter].uplink_kbps for voter in delegates} == {256, 1_000}
     assert {registry.members[peer].uplink_kbps for peer in delegates.values()} == {5_000}
@@ -74,9 +164,9 @@ def test_delegates_are_fast_and_evenly_loaded():
 def test_layout_is_unchanged():
     """Stored fragments and tally digests are found through the layout, so it is a disk format."""
     registry = build_registry(1_000)
-    layout = Layout(Settings(), registry, registry.indices - PeerSet.from_indices(range(50)))
+    layout = build_layout(registry, absent=range(20, 70), absent_at_rebalance=range(50))
     graph = TaskGraph(Settings(), layout)
     cells = [(cell.holders, cell.other_voters, cell.slice_count) for cell in layout.cells]
     digest = hashlib.sha256(repr((cells, graph.tally_part_starts)).encode()).hexdigest()
     assert graph.root == Task(4, 0, 0)
-    assert digest[:16] == "8092d13d054e49c3"
+    assert digest[:16] == "963d1890ebfbcf35"

@@ -197,3 +197,24 @@ def test_undecodable_slice_counts_as_abstentions():
 
     assert len(run_round(simulation, range(5)).counted) == 5
     assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
+
+
+def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
+    members = [build_member(index, 1_000 if index % 5 else 256) for index in range(60)]
+    simulation = start_network(members, holders_per_cell=12)
+    run_round(simulation, range(60))
+    old_epoch, status = simulation.chain.epoch, get_status(simulation, 0)
+    lost_peers = {status.cell_leader, status.proposer}
+    simulation.stop_peers(list(lost_peers))
+    voters = list_running_peers(simulation)
+    run_round(simulation, voters)
+
+    epoch = simulation.chain.epoch
+    assert epoch.partition_height == old_epoch.partition_height
+    assert lost_peers.isdisjoint(holder for cell in epoch.layout.cells for holder in cell.holders)
+    assert next(epoch.layout.iterate_proposers(epoch.height)) not in lost_peers
+    assert sorted(run_round(simulation, voters).counted) == voters
+    start_peers(simulation, list(lost_peers))
+    assert sorted(run_round(simulation, range(60)).counted) == list(range(60))
+    for round_number in (1, 3):
+        read_tally(simulation, status.proposer, round_number)

@@ -1,13 +1,16 @@
 """An immutable set of peer indices, stored as a bitmap."""
 
+import itertools
 from collections.abc import Iterable, Iterator
 from typing import Annotated
 
+import numpy as np
 from msgspec import Meta
+from numpy.typing import NDArray
 
 MAX_PEER_INDEX = 2**20 - 1  # bounds the bitmap that one index from the wire can allocate
 PeerIndex = Annotated[int, Meta(ge=0, le=MAX_PEER_INDEX)]
-_BYTES_PER_LISTED_INDEX = 3  # MessagePack size of an index below 65,536
+_BYTES_PER_RUN = 2  # the typical MessagePack size of a run length
 
 
 class PeerSet:
@@ -18,28 +21,45 @@ class PeerSet:
 
     @classmethod
     def from_indices(cls, indices: Iterable[int]) -> "PeerSet":
-        bits = 0
+        bitmap = bytearray()
         for index in indices:
-            bits |= 1 << index
-        return cls(bits)
+            if (byte_index := index >> 3) >= len(bitmap):
+                bitmap += bytes(byte_index + 1 - len(bitmap))
+            bitmap[byte_index] |= 1 << (index & 7)
+        return cls(int.from_bytes(bitmap, "little"))
 
     @classmethod
     def decode_compact(cls, value: object) -> "PeerSet":
         """Invert `encode_compact`. Raise `ValueError` for any other `value`."""
         if isinstance(value, bytes) and len(value) <= MAX_PEER_INDEX // 8 + 1:
             return cls(int.from_bytes(value, "little"))
-        if isinstance(value, list) and all(
-            isinstance(index, int) and 0 <= index <= MAX_PEER_INDEX for index in value
+        if (
+            isinstance(value, list)
+            and len(value) % 2 == 0
+            and all(isinstance(length, int) and length >= 0 for length in value)
+            and 0 not in value[1:]
+            and sum(value) <= MAX_PEER_INDEX + 1
         ):
-            return cls.from_indices(value)
-        raise ValueError(f"expected a bitmap or a list of peer indices up to {MAX_PEER_INDEX}")
+            bounds = list(itertools.accumulate(value))
+            # A run of members from start to stop - 1 is 2**stop - 2**start.
+            return cls(cls.from_indices(bounds[1::2])._bits - cls.from_indices(bounds[::2])._bits)
+        raise ValueError(f"expected a bitmap or run lengths of peer indices up to {MAX_PEER_INDEX}")
 
     def encode_compact(self) -> bytes | list[int]:
-        """Return the little-endian bitmap, or the ascending indices if they are shorter."""
+        """Return the little-endian bitmap or, for a nearly empty or full set, run lengths.
+
+        The runs alternate between indices that are absent and present, and start at index 0.
+        """
         byte_count = (self._bits.bit_length() + 7) // 8
-        if len(self) * _BYTES_PER_LISTED_INDEX < byte_count:
-            return list(self)
+        bounds = PeerSet(self._bits ^ self._bits << 1)
+        if len(bounds) * _BYTES_PER_RUN < byte_count:
+            return [stop - start for start, stop in itertools.pairwise([0, *bounds])]
         return self._bits.to_bytes(byte_count, "little")
+
+    def build_mask(self, length: int) -> NDArray[np.bool_]:
+        """Return whether each index below `length` is in the set, which has no higher index."""
+        bitmap = np.frombuffer(self._bits.to_bytes((length + 7) // 8, "little"), np.uint8)
+        return np.unpackbits(bitmap, count=length, bitorder="little").view(np.bool_)
 
     def __contains__(self, index: int) -> bool:
         return bool(self._bits >> index & 1)

@@ -51,10 +51,17 @@ class Decision(Struct, frozen=True, array_like=True):
     joins: tuple[Member, ...] = ()
     removals: tuple[Removal, ...] = ()
     uplinks: Uplinks = {}
+    is_rebalance_requested: bool = False
 
     @property
     def changes_registry(self) -> bool:
         return bool(self.joins or self.removals or self.uplinks)
+
+    @property
+    def is_rebalance(self) -> bool:
+        """Whether the next height has a new partition."""
+        is_final = isinstance(self.outcome, Final)
+        return self.is_rebalance_requested or self.changes_registry or not is_final
 
     def compute_hash(self) -> bytes:
         return hashlib.sha256(encode_value(self)).digest()

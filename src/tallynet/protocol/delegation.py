@@ -10,7 +10,8 @@ from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.layout import Cell, get_uplink_kbps, is_thin
+from tallynet.protocol.layout import Cell
+from tallynet.protocol.partition import get_uplink_kbps, is_thin
 from tallynet.protocol.registry import Registry
 
 # Above this mean size, one more copy of a vote costs more than batching its fragments saves.

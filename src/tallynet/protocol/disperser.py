@@ -9,7 +9,7 @@ from tallynet.protocol.cell_log import VoteId
 from tallynet.protocol.context import Context
 from tallynet.protocol.delegation import assign_delegates, is_worth_batching
 from tallynet.protocol.history import Epoch
-from tallynet.protocol.layout import Cell, is_thin
+from tallynet.protocol.layout import Cell
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import (
     DeltaUpload,
@@ -19,6 +19,7 @@ from tallynet.protocol.messages import (
     Upload,
     UploadRequest,
 )
+from tallynet.protocol.partition import is_thin
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec

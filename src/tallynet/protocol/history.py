@@ -8,6 +8,7 @@ from tallynet.protocol.disk import Disk
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.layout import Layout, build_layout
+from tallynet.protocol.partition import build_partition
 from tallynet.protocol.registry import Registry, build_registry
 from tallynet.protocol.serialization import decode_value, encode_value
 from tallynet.protocol.task_graph import TaskGraph, build_task_graph
@@ -24,6 +25,7 @@ class Epoch:
     registry: Registry
     layout: Layout
     graph: TaskGraph
+    partition_height: int  # the first height with this layout's partition
 
     @property
     def position(self) -> Position:
@@ -39,6 +41,7 @@ class History:
         self._disk = disk
         self._final_heights = [BOOTSTRAP_HEIGHT]  # by round; the bootstrap stands in for round 0
         self._membership_heights: list[int] = []  # of the decisions that change the registry
+        self._partition_heights = [BOOTSTRAP_HEIGHT]  # the first of each partition
         self._registry = build_registry(genesis.members)
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
@@ -80,16 +83,19 @@ class History:
         self.epoch = self.build_epoch(self.height)
 
     def build_epoch(self, height: int) -> Epoch:
-        registry = self._build_registry(height)
+        settings, registry = self._genesis.settings, self._build_registry(height)
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
-            reachable = registry.indices
+            reachable = partitioned = registry.indices
+            partition_height = height
         else:
-            previous = self.get_decision(height - 1)
+            previous, heights = self.get_decision(height - 1), self._partition_heights
             position, reachable = previous.compute_next_position(), previous.reachable
-        layout = build_layout(self._genesis.settings, registry, reachable)
-        graph = build_task_graph(self._genesis.settings, layout)
-        return Epoch(*position, registry, layout, graph)
+            partition_height = heights[bisect.bisect(heights, height) - 1]
+            partitioned = self.get_decision(partition_height - 1).reachable
+        layout = build_layout(settings, build_partition(settings, registry, partitioned), reachable)
+        graph = build_task_graph(settings, layout)
+        return Epoch(*position, registry, layout, graph, partition_height)
 
     def _index_decision(self, decision: Decision) -> None:
         if isinstance(decision.outcome, Final):
@@ -100,6 +106,8 @@ class History:
                 decision.joins, decision.removals, decision.uplinks
             )
         self.height += 1
+        if decision.is_rebalance:
+            self._partition_heights.append(self.height)
 
     def _build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)

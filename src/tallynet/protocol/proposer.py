@@ -24,6 +24,7 @@ from tallynet.protocol.messages import (
     RelayReply,
     Welcome,
 )
+from tallynet.protocol.rebalance import plan_rebalance
 from tallynet.protocol.relay import Relay
 from tallynet.protocol.role_requests import RoleRequests
 from tallynet.protocol.serialization import decode_value, encode_value
@@ -215,9 +216,8 @@ class Proposer:
             reachable, leader.promised, self._lacking_labels
         )
         reachable |= PeerSet.from_indices(member.index for member in joins)
-        decision = Decision(
-            *epoch.position, outcome, reachable, joins, removals, self.supervisor.uplinks
-        )
+        decision = Decision(*epoch.position, outcome, reachable, joins, removals)
+        decision = plan_rebalance(self._context.settings, epoch, decision, self.supervisor.uplinks)
         leader.append_entry(encode_value(Proposal(decision, labels)))
         self._broadcast_request(leader.build_accept(0))
 

@@ -61,5 +61,5 @@ class Registry:
 
 @lru_cache(maxsize=4)
 def build_registry(members: tuple[Member, ...], removed: frozenset[int] = frozenset()) -> Registry:
-    """Return equal registries as one object, which `layout.build_layout` uses as a cache key."""
+    """Return equal registries as one object, which `build_partition` uses as a cache key."""
     return Registry(members, removed)

@@ -91,9 +91,16 @@ class Repair:
         return PeerSet.from_indices(absent) | PeerSet.from_indices(epoch.registry.removed)
 
     def _list_own_slots(self, epoch: Epoch, absent: PeerSet) -> list[tuple[Cell, int]]:
-        index = self._context.index
+        index, layout = self._context.index, epoch.layout
+        cell_indices = {cell.index} if (cell := layout.get_cell(index)) else set()
+        if absent:
+            cell_indices.update(
+                self._history.epoch.layout.list_kept_cells(
+                    index, epoch.height, layout.partition, KEEPER_CHOICE_COUNT
+                )
+            )
         slots = []
-        for cell in epoch.layout.cells:
+        for cell in (layout.cells[cell_index] for cell_index in sorted(cell_indices)):
             if index in cell.rule.members:
                 slots.append((cell, cell.holders.index(index)))
             # As many slots may be empty as when a vote is admitted.

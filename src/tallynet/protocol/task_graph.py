@@ -14,7 +14,7 @@ import enum
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 from tallynet.consensus.messages import Natural
@@ -140,18 +140,23 @@ class TaskGraph:
         """Return the peers to which `peer` pushes outputs if nothing fails."""
         return [
             next(self.iterate_executors(consumer, height))
-            for task in self._tasks_by_owner.get(peer, [])
+            for task in self._list_own_tasks(peer)
             for consumer, _ in self.list_consumers(task)
         ]
 
-    @cached_property
-    def _tasks_by_owner(self) -> dict[int, list[Task]]:
-        tasks: dict[int, list[Task]] = {}
+    def _list_own_tasks(self, peer: int) -> list[Task]:
+        """Return the tasks, other than the root, whose first executor is `peer`."""
+        tasks, cell = [], self._layout.get_cell(peer)
+        if cell is not None and peer in cell.holders[: cell.slice_count]:
+            tasks.append(Task(0, cell.index, cell.holders.index(peer)))
         for index, stage in enumerate(self._stages[:-1]):
-            for group, part in itertools.product(range(stage.group_count), range(stage.part_count)):
-                task = Task(index, group, part)
-                # Only the root's executors depend on the height.
-                tasks.setdefault(next(self.iterate_executors(task, 0)), []).append(task)
+            if stage.kind is TaskKind.LABEL:
+                tasks += [task._replace(stage=index) for task in tasks if task.stage == index - 1]
+            elif stage.kind is not TaskKind.COUNT:
+                start = stage.first_worker
+                stop = start + stage.group_count * stage.part_count
+                for offset in self._layout.list_worker_offsets(peer, start, stop):
+                    tasks.append(Task(index, *divmod(offset - start, stage.part_count)))
         return tasks
 
     def iterate_executors(self, task: Task, height: int) -> Iterator[int]:

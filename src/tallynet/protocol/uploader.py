@@ -6,9 +6,10 @@ from tallynet.protocol.cell_log import VoteId
 from tallynet.protocol.context import Context
 from tallynet.protocol.delegation import is_worth_batching, needs_delegate
 from tallynet.protocol.disperser import Disperser
-from tallynet.protocol.layout import Cell, get_uplink_kbps, is_thin
+from tallynet.protocol.layout import Cell
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import DeltaUpload, DispersalRequest, Upload, UploadRequest
+from tallynet.protocol.partition import get_uplink_kbps, is_thin
 from tallynet.protocol.upload_bases import UploadBases
 from tallynet.tally.vector import Vector
 

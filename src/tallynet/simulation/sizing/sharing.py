@@ -5,9 +5,16 @@ from contextlib import ExitStack, contextmanager
 from typing import Any
 from unittest import mock
 
-from tallynet.protocol import acceptors, disperser, history, labels, restorer, upload_bases
+from tallynet.protocol import (
+    acceptors,
+    disperser,
+    history,
+    labels,
+    rebalance,
+    restorer,
+    upload_bases,
+)
 from tallynet.protocol.genesis import Genesis
-from tallynet.protocol.task_graph import TaskGraph
 from tallynet.simulation.sizing.cpu import CpuMeter
 from tallynet.tally.codec import VectorCodec
 
@@ -43,7 +50,8 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
 _CACHED_CALLS: tuple[_Target, ...] = (
     ((Genesis,), "compute_digest", id),
     ((history,), "build_registry", id),
-    ((history,), "build_layout", _build_value_key),
+    ((history,), "build_partition", _build_value_key),
+    ((history, rebalance), "build_layout", _build_value_key),
     ((history,), "build_task_graph", _build_value_key),
     ((disperser,), "assign_delegates", _build_value_key),
 )
@@ -60,7 +68,4 @@ def share_results(meter: CpuMeter) -> Iterator[None]:
                 shared = meter.memoize(function, build_key, is_cached_by_peer)
                 for owner in owners:
                     stack.enter_context(mock.patch.object(owner, name, shared))
-        name = "_tasks_by_owner"
-        shared = meter.memoize(vars(TaskGraph)[name].func, id, is_cached_by_peer=True)
-        stack.enter_context(mock.patch.object(TaskGraph, name, property(shared)))
         yield

@@ -1,0 +1,70 @@
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.disk import Disk
+from tallynet.protocol.genesis import Genesis, Member, Settings
+from tallynet.protocol.history import History
+from tallynet.protocol.rebalance import plan_rebalance
+from tallynet.simulation.storage import Storage
+
+FINAL = Final(PeerSet(), b"", b"", ())
+
+
+class Fleet:
+    """A history whose decisions are planned as by a proposer. Every fifth peer is thin."""
+
+    def __init__(self, peer_count):
+        members = (Member(i, b"", "", 0, 1_000 if i % 5 else 256) for i in range(peer_count))
+        self.genesis, self.disk = Genesis(Settings(), b"", tuple(members)), Disk(Storage())
+        self.history = History(self.genesis, self.disk)
+        self.decide(outcome=Bootstrap())
+
+    def decide(self, absent=(), uplinks=None, outcome=FINAL):
+        """Return whether the decision starts a partition."""
+        epoch = self.history.epoch
+        reachable = epoch.registry.indices - PeerSet.from_indices(absent)
+        decision = Decision(*epoch.position, outcome, reachable)
+        self.history.append_decisions([plan_rebalance(Settings(), epoch, decision, uplinks or {})])
+        return self.history.epoch.partition_height == self.history.height
+
+
+def test_partition_is_kept_until_over_5_percent_of_the_peers_have_left_or_returned():
+    fleet = Fleet(1_000)
+    absent_counts = [10, 50, 51, 1, 0]
+    assert [fleet.decide(range(count)) for count in absent_counts] == [0, 0, 1, 0, 1]
+
+
+def test_abort_starts_a_partition():
+    assert Fleet(1_000).decide([1], outcome=Abort("reason"))
+
+
+def test_cell_without_enough_replacements_starts_a_partition():
+    fleet = Fleet(1_000)
+    assert fleet.decide(fleet.history.epoch.layout.cells[0].holders[:40])
+
+
+@pytest.mark.parametrize(("peer_count", "height_count"), [(1_000, 1), (10_000, 4)])
+def test_uplink_correction_waits_longer_in_a_larger_fleet(peer_count, height_count):
+    fleet, rates = Fleet(peer_count), []
+    for _ in range(height_count):
+        fleet.decide(uplinks={1: 64})
+        rates.append(fleet.history.epoch.registry.members[1].uplink_kbps)
+    assert rates == [1_000] * (height_count - 1) + [64]
+
+
+def test_many_uplink_corrections_take_effect_at_once():
+    assert Fleet(10_000).decide(uplinks=dict.fromkeys(range(501), 64))
+
+
+def test_restarted_peer_computes_the_same_layout_for_every_height():
+    def describe_layout(epoch):
+        return list(epoch.layout.ranked), [cell.holders for cell in epoch.layout.cells]
+
+    fleet, expected_layouts = Fleet(300), {}
+    for absent, uplinks in [([1], {}), (range(40), {}), (range(45), {}), ([], {7: 64}), ([2], {})]:
+        fleet.decide(absent, uplinks)
+        expected_layouts[fleet.history.height] = describe_layout(fleet.history.epoch)
+    restarted = History(fleet.genesis, fleet.disk)
+    for height, expected_layout in expected_layouts.items():
+        assert describe_layout(restarted.build_epoch(height)) == expected_layout
