@@ -201,7 +201,7 @@ def test_undecodable_slice_counts_as_abstentions():
 
 def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
     members = [build_member(index, 1_000 if index % 5 else 256) for index in range(60)]
-    simulation = start_network(members, holders_per_cell=12)
+    simulation = start_network(members, Timing(measurement_interval=0), holders_per_cell=12)
     run_round(simulation, range(60))
     old_epoch, status = simulation.chain.epoch, get_status(simulation, 0)
     lost_peers = {status.cell_leader, status.proposer}

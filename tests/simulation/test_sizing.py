@@ -187,7 +187,7 @@ def test_check_rejects_an_acknowledged_vote_that_is_not_counted():
 
 def test_wrong_labels_end_the_run_and_the_patches_are_removed(monkeypatch):
     build_layout, compute_labels = history.build_layout, Tally.compute_labels
-    monkeypatch.setattr(Tally, "compute_labels", lambda tally: compute_labels(tally) + 1)
+    monkeypatch.setattr(Tally, "compute_labels", lambda *args: compute_labels(*args) + 1)
     with pytest.raises(ViolationError, match="wrong labels"):
         run_fleet()
     assert history.build_layout is build_layout
