@@ -32,7 +32,7 @@ ROUND_MESSAGE_TYPES = [
     *(messages.AdmitRequest, messages.Upload, messages.StoreFragments, messages.Receipts),
     *(messages.CellRequest, messages.CellReply, messages.Admission, messages.CellClosed),
     *(messages.CellReport, messages.TaskResult, messages.RelayRequest, messages.RelayReply),
-    messages.Decided,
+    *(messages.CellAppend, messages.Decided),
 ]
 
 

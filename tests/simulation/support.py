@@ -12,13 +12,16 @@ PROBE_COUNT = 12
 TIMEOUT_SECONDS = 90  # virtual
 
 
-def start_network(members, timing=None, **settings):
+def start_network(members, timing=None, seed=0, chunk_seconds=0.0, **settings):
     """Return a simulation in which every peer is ready. `members` is a count or a list."""
     if isinstance(members, int):
         members = [build_member(index) for index in range(members)]
     settings = Settings(probe_count=PROBE_COUNT, class_count=5, **settings)
     genesis = Genesis(settings, b"", tuple(members))
-    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=timing or Timing()))
+    timing = timing or Timing()
+    simulation = Simulation(
+        Scenario(seed=seed, genesis=genesis, timing=timing, chunk_seconds=chunk_seconds)
+    )
     start_peers(simulation, list(simulation.nodes))
     simulation.scheduler.advance_time(3)  # past the warm-up
     return simulation

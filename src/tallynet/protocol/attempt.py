@@ -67,6 +67,7 @@ class Attempt:
             messages.CarryRequest: self._carrier.handle_request,
             messages.CarryReply: self.cell_leader.handle_carry_reply,
             messages.CellRequest: self.holder.handle_request,
+            messages.CellAppend: self.holder.handle_append,
             messages.CellReply: self.cell_leader.handle_log_reply,
             messages.CellClosed: self.holder.handle_closed,
             messages.CellReport: self._proposer.handle_report,

@@ -180,7 +180,7 @@ class CellLeader:
             if is_close and not is_complete:
                 context.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
             self._batch_time = math.inf
-            self._log.append_entry(CellEntry(batch, is_close))
+            self._log.append_entry(CellEntry(batch, is_close), self._tracker.find_holders(batch))
 
     def _handle_commit(self, added: Admissions) -> None:
         if self._log.committed.is_closed:

@@ -57,6 +57,10 @@ def check_entries(entries: Iterable[bytes], voters: PeerSet) -> None:
             raise RemoteProtocolError("a cell log entry admits a voter of another cell")
 
 
+def compute_entry_hash(encoded_entry: bytes) -> bytes:
+    return hashlib.sha256(encoded_entry).digest()[:16]
+
+
 def get_vote_id(vote_digest: bytes) -> VoteId:
     return vote_digest[:8]
 

@@ -4,13 +4,21 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Ballot, Request
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.acceptors import DurableAcceptor
-from tallynet.protocol.cell_log import Admissions, CellEntry, CellState, check_entries
+from tallynet.protocol.ballots import Ballots
+from tallynet.protocol.cell_log import (
+    Admissions,
+    CellEntry,
+    CellState,
+    check_entries,
+    compute_entry_hash,
+)
 from tallynet.protocol.context import Context, Retries
 from tallynet.protocol.layout import Cell
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import CellClosed, CellReply, CellRequest
+from tallynet.protocol.messages import CellAppend, CellClosed, CellReply, CellRequest, Message
 from tallynet.protocol.serialization import encode_value
 
 
@@ -31,8 +39,7 @@ class CellReplicator:
         self._acceptor = acceptor
         self._on_commit = on_commit
         self._leader: Leader | None = None
-        self._highest_counter = 0
-        self._ballot_time = -math.inf
+        self._ballots = Ballots(context)
         self._applied_length = 0
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._retries = Retries(context)
@@ -43,12 +50,18 @@ class CellReplicator:
         leader = self._leader
         return leader is not None and leader.is_blocked(self._context.detector.suspected)
 
-    def append_entry(self, entry: CellEntry) -> None:
-        assert self._leader is not None and self.proposed is not None
-        encoded_entry = encode_value(entry)
+    def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
+        """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
+        leader = self._leader
+        assert leader is not None and self.proposed is not None
+        start, encoded_entry = len(leader.entries), encode_value(entry)
         self.proposed.apply_entry(encoded_entry)
-        self._leader.append_entry(encoded_entry)
-        self._broadcast_request(self._leader.build_accept(len(self._leader.entries) - 1))
+        leader.append_entry(encoded_entry)
+        voters = PeerSet.from_indices(entry.admissions)
+        entry_hash = compute_entry_hash(encoded_entry)
+        append = CellAppend(self._height, leader.ballot, start, voters, entry.is_close, entry_hash)
+        self._send_to_holders(append, informed_holders)
+        self._broadcast_request(leader.build_accept(start), skipped=informed_holders)
 
     def confirm_ballot(self, holders: list[int]) -> None:
         """Send an empty Accept, which each of `holders` either promises or refuses.
@@ -73,9 +86,7 @@ class CellReplicator:
         leader.handle_reply(reply)
         if leader.higher_ballot is not None:
             context.count_mark(Mark.CELL_LEADER_PREEMPTED)
-            self._highest_counter = leader.higher_ballot.counter
-            # A random delay lets one of two duelling leaders finish.
-            self._ballot_time = context.now + context.random.uniform(0, context.timing.retry_delay)
+            self._ballots.handle_preemption(leader.higher_ballot)
             self.stop_leading()
         else:
             self._lengths[sender] = reply.length
@@ -85,7 +96,7 @@ class CellReplicator:
         """Lead: start a ballot if there is none, and repeat what holders have not answered."""
         context, leader = self._context, self._leader
         if leader is None:
-            if context.wait_until(self._ballot_time):
+            if context.wait_until(self._ballots.start_time):
                 self._start_ballot()
             return
         self._check_quorums(leader)
@@ -103,17 +114,18 @@ class CellReplicator:
                 context.send_message(holder, CellRequest(self._height, request))
 
     def _start_ballot(self) -> None:
-        context, state = self._context, self._acceptor.state
-        self._highest_counter = max(self._highest_counter, state.promised.counter) + 1
-        ballot = Ballot(self._highest_counter, context.index, context.nonce)
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
         self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
         self._broadcast_request(self._leader.prepare)
 
-    def _broadcast_request(self, request: Request) -> None:
+    def _broadcast_request(self, request: Request, skipped: PeerSet = NO_PEERS) -> None:
+        self._send_to_holders(CellRequest(self._height, request), self._cell.rule.members - skipped)
+
+    def _send_to_holders(self, message: Message, holders: PeerSet) -> None:
         self._append_time = self._context.now
-        message = CellRequest(self._height, request)
-        for holder in self._cell.holders:
-            if self._context.detector.watch_peer(holder):
+        for holder in self._cell.holders:  # strongest first
+            if holder in holders and self._context.detector.watch_peer(holder):
                 self._context.send_message(holder, message)
 
     def _check_quorums(self, leader: Leader) -> None:
@@ -129,6 +141,7 @@ class CellReplicator:
         for entry in leader.entries[self._applied_length : leader.commit_length]:
             added |= self.committed.apply_entry(entry)
         self._applied_length = leader.commit_length
+        self._ballots.reset_backoff()
         if self.committed.is_closed:
             closed = CellClosed(self._height, leader.ballot, leader.commit_length)
             for holder in self._cell.holders:

@@ -32,16 +32,18 @@ class ChunkedRequest:
         first, *tail = (entry[start : start + size] for start in range(0, len(entry), size))
         return cls(Accept(request.ballot, request.start, (first,)), len(tail), tail)
 
+    @property
+    def is_complete(self) -> bool:
+        return len(self.tail) == self.tail_count
+
     def add_chunk(self, index: int, data: bytes) -> bool:
         """Return whether it is the next chunk. Any other is dropped, and sent again later."""
         if is_next := index == len(self.tail) < self.tail_count:
             self.tail.append(data)
         return is_next
 
-    def assemble_request(self) -> Request | None:
-        """Return None while chunks are missing."""
-        if len(self.tail) < self.tail_count:
-            return None
+    def assemble_request(self) -> Request:
+        assert self.is_complete
         if not isinstance(self.head, Accept) or not self.tail:
             return self.head
         entry = b"".join([*self.head.entries, *self.tail])

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.cell_log import Admissions, VoteId
 from tallynet.protocol.context import Context, Retries
 from tallynet.protocol.layout import Cell
@@ -49,8 +49,6 @@ class DispersalTracker:
         if own_slot is None:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
         for voter, vote_id, slot in message.receipts:
-            if voter in self.durable:
-                continue
             receipts = self._receipts[voter, vote_id]
             receipts.progress_time = now
             if slot == own_slot:
@@ -61,6 +59,13 @@ class DispersalTracker:
                 receipts.extra_slots[sender] = slot
             if receipts.own_slots.bit_count() + len(receipts.extra_slots) >= required_count:
                 self._check_vote(voter)
+
+    def find_holders(self, votes: Admissions) -> PeerSet:
+        """Return the holders that have reported their own fragment of each of `votes`."""
+        slots = self._reachable_slots
+        for vote in votes.items():
+            slots &= self._receipts[vote].own_slots
+        return PeerSet.from_indices(h for h, slot in self._slots.items() if slots >> slot & 1)
 
     def request_missing_fragments(self, admitted: Admissions) -> set[int]:
         """Return the holders whose receipts are overdue."""

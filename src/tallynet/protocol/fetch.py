@@ -47,3 +47,19 @@ class Fetch:
             self._on_failure()
         elif self._retries.claim_send(None, source):
             context.send_message(source, self._build_request())
+
+
+class Fetches(dict[int, Fetch]):
+    """The fetches in progress, by the number of their value. Each ends with its demand."""
+
+    def demand_value(self, number: int, create_fetch: Callable[[], Fetch]) -> None:
+        if number not in self:
+            self[number] = create_fetch()
+        self[number].renew_demand()
+
+    def check_timeouts(self) -> None:
+        for number, fetch in list(self.items()):
+            if fetch.is_expired:
+                del self[number]
+            else:
+                fetch.send_request()

@@ -5,11 +5,27 @@ from collections.abc import Callable
 
 from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Reply
 from tallynet.protocol.acceptors import DurableAcceptor
-from tallynet.protocol.cell_log import CellState, VoteId, check_entries, compute_coverage
+from tallynet.protocol.cell_log import (
+    CellEntry,
+    CellState,
+    VoteId,
+    check_entries,
+    compute_coverage,
+    compute_entry_hash,
+)
 from tallynet.protocol.context import Context
-from tallynet.protocol.decision import Decision, Final
+from tallynet.protocol.decision import Final
 from tallynet.protocol.layout import Cell
-from tallynet.protocol.messages import CellClosed, CellReply, CellRequest, Receipts, StoreFragments
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import (
+    CellAppend,
+    CellClosed,
+    CellReply,
+    CellRequest,
+    Receipts,
+    StoreFragments,
+)
+from tallynet.protocol.serialization import encode_value
 from tallynet.protocol.vote_store import VoteStore
 
 
@@ -33,6 +49,12 @@ class Holder:
         self._expected_vote_count = len(cell.voters & store.epoch.layout.reachable)
         self._unreported: list[tuple[int, VoteId, int]] = []
         self._report_time = math.inf
+
+    @property
+    def lacks_closed_set(self) -> bool:
+        """Whether this peer may have fragments that it cannot count."""
+        is_holder = self._context.index in self._cell.rule.members
+        return is_holder and self._store.get_closed_set(self._cell.index) is None
 
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         context = self._context
@@ -60,6 +82,17 @@ class Holder:
             self._unreported = [(*key, slot) for key in fragments for slot in fragments[key]]
         self._report_fragments()  # shares the acceptor's fsync
 
+    def handle_append(self, sender: int, append: CellAppend) -> None:
+        """An entry that cannot be completed counts as lost, so the leader sends it in full."""
+        vote_ids = dict(self._store.fragments.keys())
+        admissions = {voter: vote_ids[voter] for voter in append.voters if voter in vote_ids}
+        entry = encode_value(CellEntry(admissions, append.is_close))
+        if compute_entry_hash(entry) == append.entry_hash:
+            accept = Accept(append.ballot, append.start, (entry,))
+            self.handle_request(sender, CellRequest(self._height, accept))
+        else:
+            self._context.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+
     def handle_closed(self, sender: int, message: CellClosed) -> None:
         log = self._acceptor.state.log
         # A log of the committing ballot or of a later one starts with the committed entries.
@@ -70,14 +103,16 @@ class Holder:
         else:
             self._store.fetch_closed_set(self._cell)
 
-    def handle_decision(self, decision: Decision) -> None:
-        """Keep the closed set if `CellClosed` has not arrived. The log is about to be deleted."""
-        cell_index = self._cell.index
-        if isinstance(decision.outcome, Final) and self._store.get_closed_set(cell_index) is None:
-            state = CellState(self._acceptor.state.log.entries)
-            coverage = decision.outcome.coverages[cell_index]
-            if state.is_closed and compute_coverage(state.admissions) == coverage:
-                self._store.add_closed_set(cell_index, state.admissions)
+    def recover_closed_set(self, final: Final, store: VoteStore) -> None:
+        """Take the closed set from the log, which is about to be deleted, or else fetch it.
+
+        The attempt has ended, so `store` replaces this holder's own.
+        """
+        state, cell_index = CellState(self._acceptor.state.log.entries), self._cell.index
+        if state.is_closed and compute_coverage(state.admissions) == final.coverages[cell_index]:
+            store.add_closed_set(cell_index, state.admissions)
+        else:
+            store.fetch_closed_set(self._cell)
 
     def check_timeouts(self) -> None:
         if self._context.wait_until(self._report_time):

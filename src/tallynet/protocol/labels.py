@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from tallynet.protocol.context import Context
-from tallynet.protocol.fetch import Fetch
+from tallynet.protocol.fetch import Fetch, Fetches
 from tallynet.protocol.history import History
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.marks import Mark
@@ -22,7 +22,7 @@ class LabelStore:
         self._context = context
         self._history = history
         self._vectors: dict[int, Vector] = {}  # least recently used first
-        self._fetches: dict[int, Fetch] = {}
+        self._fetches = Fetches()
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
         # Return the codec of a round whose previous round has its labels here.
         self.get_codec = lru_cache(maxsize=2)(self._build_codec)
@@ -50,15 +50,7 @@ class LabelStore:
     def fetch_labels(self, round_number: int) -> Vector | None:
         """Return the labels of a final round, or start fetching them and return None."""
         if (vector := self.read_labels(round_number)) is None:
-            if round_number not in self._fetches:
-                self._fetches[round_number] = Fetch(
-                    self._context,
-                    lambda: self._history.epoch.layout.iterate_workers(self._context.index),
-                    lambda: LabelsRequest(
-                        self._context.height, round_number, self.has_labels(round_number - 1)
-                    ),
-                )
-            self._fetches[round_number].renew_demand()
+            self._fetches.demand_value(round_number, lambda: self._create_fetch(round_number))
         return vector
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
@@ -114,9 +106,15 @@ class LabelStore:
         self._context.count_mark(Mark.LABELS_FETCHED)
 
     def check_timeouts(self) -> None:
-        self._fetches = {key: fetch for key, fetch in self._fetches.items() if not fetch.is_expired}
-        for fetch in self._fetches.values():
-            fetch.send_request()
+        self._fetches.check_timeouts()
+
+    def _create_fetch(self, round_number: int) -> Fetch:
+        context = self._context
+        return Fetch(
+            context,
+            lambda: self._history.epoch.layout.iterate_workers(context.index),
+            lambda: LabelsRequest(context.height, round_number, self.has_labels(round_number - 1)),
+        )
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:
         row = self._context.disk.read_row(Key(Table.LABELS, round_number))

@@ -177,6 +177,16 @@ class CellRequest(AttemptMessage, tag=20):
     request: Request
 
 
+class CellAppend(AttemptMessage, tag=34):
+    """An Accept of one entry, without the vote ids: the receiver has them with its fragments."""
+
+    ballot: Ballot
+    start: Natural
+    voters: PeerSet
+    is_close: bool
+    entry_hash: bytes
+
+
 class CellReply(AttemptMessage, tag=21):
     reply: Reply
 
@@ -254,6 +264,7 @@ class RelayReply(AttemptMessage, tag=29):
     unreachable: PeerSet
     is_complete: bool  # whether each peer of the subtree has replied or is unreachable
     lacking_labels: PeerSet = NO_PEERS  # the responders that miss the labels of a final round
+    chunk_count: Natural = 0  # the number of `RelayChunk`s that the node has
 
 
 class TallyMessage(Message):
@@ -323,14 +334,18 @@ def encode_messages(messages: list[Message]) -> bytes:
     return encode_value(messages)
 
 
-def encode_frames(messages: list[Message]) -> list[bytes]:
+def split_frames(messages: list[Message]) -> list[list[Message]]:
     """Return as few frames as possible, but let no chunk or probe delay what is before it."""
     frames: list[list[Message]] = []
     for message in messages:
         if not frames or type(message) in (RelayChunk, Probe):
             frames.append([])
         frames[-1].append(message)
-    return [encode_messages(frame) for frame in frames]
+    return frames
+
+
+def encode_frames(messages: list[Message]) -> list[bytes]:
+    return [encode_messages(frame) for frame in split_frames(messages)]
 
 
 def decode_messages(data: bytes) -> list[Message]:

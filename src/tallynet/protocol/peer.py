@@ -296,7 +296,6 @@ class Peer:
     def _apply_decisions(self, decisions: list[Decision]) -> None:
         context, history, ended = self._context, self._history, self._attempt
         if ended is not None:
-            ended.holder.handle_decision(decisions[0])
             decided = messages.Decided(context.height + 1, decisions[0].compute_hash())
             for peer in ended.relay.list_downstream_peers():
                 context.send_message(peer, decided)
@@ -305,8 +304,9 @@ class Peer:
         self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
         context.detector.clear_suspicions(history.epoch.layout.reachable)
         self._attempt = self._start_attempt()
-        if ended is not None and isinstance(decisions[0].outcome, Final):
-            self._keep_closed_set(ended)
+        outcome = decisions[0].outcome
+        if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:
+            ended.holder.recover_closed_set(outcome, self._talliers.get_store(ended.epoch.height))
         self._catch_up.reset_progress()
         context.has_progress = True
         context.schedule_check(context.now)
@@ -314,12 +314,6 @@ class Peer:
         self._early.clear()
         for sender, message in early_messages:
             self._dispatch_stored_message(sender, message)
-
-    def _keep_closed_set(self, ended: Attempt) -> None:
-        """A holder that missed the Close has fragments that cannot be counted without the set."""
-        is_holder = self._context.index in ended.cell.rule.members
-        if is_holder and ended.store.get_closed_set(ended.cell.index) is None:
-            self._talliers.get_store(ended.epoch.height).fetch_closed_set(ended.cell)
 
     def _start_attempt(self) -> Attempt | None:
         """Return None for a peer that has not joined yet, or has been removed."""

@@ -8,9 +8,10 @@ import math
 from collections import defaultdict
 
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Ballot, Request
+from tallynet.consensus.messages import Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.acceptors import FleetAcceptor
+from tallynet.protocol.ballots import Ballots
 from tallynet.protocol.context import Context
 from tallynet.protocol.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap, Decision, Final, Proposal
 from tallynet.protocol.marks import Mark
@@ -35,8 +36,6 @@ from tallynet.protocol.talliers import Tallier
 RENEWAL_WIPED_PERCENT = 20
 # While the number of reachable peers grows by this share, a blocked attempt may yet recover.
 RECOVERY_GROWTH_PERCENT = 2
-# A rival must get the time to send the labels to everyone, which takes 12 s or more on a thin link.
-MAX_BACKOFF_SECONDS = 45.0
 
 
 class Proposer:
@@ -52,9 +51,7 @@ class Proposer:
         self._requests = RoleRequests(context)
         self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
         self._leader: Leader | None = None
-        self._highest_counter = 0
-        self._backoff = context.timing.retry_delay  # doubles with each preemption
-        self._ballot_time = -math.inf  # the earliest start of the next ballot
+        self._ballots = Ballots(context)
         self._is_poll_complete = False
         self._is_blocked = False
         self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
@@ -110,7 +107,7 @@ class Proposer:
         leader = self._leader
         if leader is not None and leader.is_prepared and not leader.entries:
             self._propose_decision(leader)
-        if self._needs_ballot() and context.wait_until(self._ballot_time):
+        if self._needs_ballot() and context.wait_until(self._ballots.start_time):
             self._start_ballot()
 
     def _take_role(self) -> None:
@@ -123,18 +120,16 @@ class Proposer:
             return True
         is_due = bool(self._unpolled) or self._stable_time < math.inf
         # A removal that the last poll refused may be acceptable by now.
-        is_poll_old = self._context.now >= self._ballot_time + self._context.timing.max_retry_delay
-        is_due = is_due or (is_poll_old and bool(self._changes))
+        poll_age = self._context.now - self._ballots.start_time
+        is_due |= poll_age >= self._context.timing.max_retry_delay and bool(self._changes)
         return self._is_poll_complete and not self._leader.entries and is_due
 
     def _start_ballot(self) -> None:
-        context, state = self._context, self._acceptor.state
-        self._highest_counter = max(self._highest_counter, state.promised.counter) + 1
-        ballot = Ballot(self._highest_counter, context.index, context.nonce)
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
         self._leader = Leader(ballot, self._epoch.layout.fleet_rule, state.log)
         self._polled, self._unpolled = self._polled | self._unpolled, {}
         self._is_poll_complete = False
-        self._ballot_time = context.now + context.timing.poll_interval
         self._broadcast_request(self._leader.prepare)
 
     def _broadcast_request(self, request: Request) -> None:
@@ -153,15 +148,14 @@ class Proposer:
         self._is_blocked &= not leader.is_prepared
         if leader.commit_length:
             self._announce_decision(leader.entries[0])
-        elif leader.higher_ballot is not None:
+        elif leader.higher_ballot is not None and (message.is_complete or not message.is_accept):
+            # An Accept is costly to repeat, and can be chosen although some acceptors refuse it.
             context.count_mark(Mark.PROPOSER_PREEMPTED)
-            # The rival starts up to one ballot per poll interval while this proposer waits.
-            margin = math.ceil(self._backoff / context.timing.poll_interval) + 1
-            self._highest_counter = leader.higher_ballot.counter + margin
+            self._ballots.handle_preemption(leader.higher_ballot)
             self._abandon_ballot()
-            self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
             self._stable_time, self._is_blocked = math.inf, True
+            self._ballots.delay_ballot()
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:
             context.count_mark(Mark.DECISION_ADOPTED)
@@ -173,10 +167,8 @@ class Proposer:
             context.schedule_check(context.now)
 
     def _abandon_ballot(self) -> None:
-        """Try again after a random delay, which lets one of two duelling proposers finish."""
-        context, self._leader = self._context, None
-        self._ballot_time = context.now + context.random.uniform(0, self._backoff)
-        context.schedule_tick()
+        self._leader = None
+        self._context.schedule_tick()
 
     def _welcome_processes(self, promised: PeerSet) -> None:
         """A process is welcomed with its own promise, which tells whether it is wiped."""

@@ -4,6 +4,7 @@ A node of the tree is served by its owner or, if the owner is suspected, by a su
 are sets, so merging one twice or along two paths is harmless.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -21,6 +22,9 @@ from tallynet.protocol.serialization import RemoteProtocolError
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
 PARTIAL_REPLY_DELAY = 0.08
+# A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
+# them, so the parent would otherwise suspect it, or send the chunks again.
+PROGRESS_REPLY_DELAY = 1.0
 
 
 @dataclass
@@ -37,8 +41,11 @@ class _Broadcast:
     unreachable: PeerSet = NO_PEERS
     lacking_labels: PeerSet = NO_PEERS
     expiry: float = 0.0
-    reply_time: float | None = None  # set while there are replies to pass on
+    source: int = 0  # of the last chunk
+    transfer_time: float = -math.inf  # when a chunk last reached this node or a child
+    reply_time: float = math.inf  # finite while there are replies to pass on
     servers: dict[int, int] = field(default_factory=dict)  # by child node
+    chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
 
     @property
     def ballot(self) -> Ballot:
@@ -88,6 +95,9 @@ class Relay:
         is_accept, current = isinstance(request, Accept), self._broadcasts.get(node)
         position = (request.ballot, is_accept)
         if current is None or position > (current.ballot, current.is_accept):
+            if current is not None and self._should_defer(current, sender):
+                self._context.count_mark(Mark.BALLOT_DEFERRED)
+                return  # a rival's ballot would waste the transfer; the sender repeats its request
             chunks = ChunkedRequest(request, message.tail_count)
             self._start_node(node, chunks, message.unreachable, send_reply)
         elif position == (current.ballot, current.is_accept):
@@ -106,6 +116,7 @@ class Relay:
             and broadcast.ballot == chunk.ballot
             and broadcast.chunks.add_chunk(chunk.index, chunk.data)
         ):
+            broadcast.source, broadcast.transfer_time = sender, self._context.now
             for child, server in broadcast.servers.items():
                 self._send_chunks(broadcast, child, server, start=chunk.index)
                 broadcast.retries.postpone_send(child)
@@ -119,8 +130,12 @@ class Relay:
             and message.is_accept == broadcast.is_accept
         ):
             broadcast.unreachable |= message.unreachable
-            if not message.reply.responders.members <= broadcast.reply.responders.members:
+            has_responders = message.reply.responders.members - broadcast.reply.responders.members
+            if has_chunks := message.chunk_count > broadcast.chunk_counts.get(message.node, 0):
+                broadcast.transfer_time = self._context.now
+            if has_responders or has_chunks:
                 broadcast.retries.postpone_send(message.node)
+            broadcast.chunk_counts[message.node] = message.chunk_count
             broadcast.lacking_labels |= message.lacking_labels
             self._merge_reply(broadcast, message.node, message.reply, message.is_complete)
 
@@ -131,10 +146,20 @@ class Relay:
                 broadcast.node == ROOT_NODE or context.now < broadcast.expiry
             ):
                 self._forward_request(broadcast)
-            if broadcast.reply_time is not None and context.wait_until(broadcast.reply_time):
+            if context.wait_until(broadcast.reply_time):
                 self._pass_on_replies(broadcast)
         if not context.member.accepts_inbound:
             self._contact_parent()
+
+    def _should_defer(self, broadcast: _Broadcast, sender: int) -> bool:
+        """Return whether `broadcast` is a transfer in progress from another peer than `sender`."""
+        context = self._context
+        return (
+            context.now < broadcast.transfer_time + context.timing.ping_timeout
+            and bool(broadcast.pending_nodes)
+            and broadcast.source != sender
+            and broadcast.source not in context.detector.suspected
+        )
 
     def _contact_parent(self) -> None:
         """Keep a connection to the server of the parent node, which cannot open one itself."""
@@ -183,7 +208,10 @@ class Relay:
     def _deliver_request(self, broadcast: _Broadcast) -> None:
         """Pass the request to this peer's acceptor, if this is its own node and all is here."""
         node = broadcast.node
-        if node in broadcast.pending_nodes and (request := broadcast.chunks.assemble_request()):
+        if not broadcast.chunks.is_complete:
+            self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY)
+        elif node in broadcast.pending_nodes:
+            request = broadcast.chunks.assemble_request()
             if self._labels.find_missing_round() is not None:
                 broadcast.lacking_labels |= PeerSet.from_indices([self._context.index])
             self._acceptor.handle_request(
@@ -200,14 +228,15 @@ class Relay:
                 broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.retries.claim_send(child, server, delay):
-                broadcast.servers[child] = server
+                if broadcast.servers.get(child) != server:
+                    broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
                 suspicions = broadcast.shared_suspicions
                 if not self._layout.get_child_nodes(child):
                     suspicions = NO_PEERS
                 head, tail_count = broadcast.chunks.head, broadcast.chunks.tail_count
                 message = RelayRequest(self._height, child, head, suspicions, tail_count)
                 context.send_message(server, message)
-                self._send_chunks(broadcast, child, server, start=0)
+                self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
 
     def _send_chunks(self, broadcast: _Broadcast, child: int, server: int, start: int) -> None:
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
@@ -222,12 +251,15 @@ class Relay:
             broadcast.pending_nodes.discard(node)
         if broadcast.node == ROOT_NODE or not broadcast.pending_nodes:
             self._pass_on_replies(broadcast)
-        elif broadcast.reply_time is None:
-            broadcast.reply_time = self._context.now + PARTIAL_REPLY_DELAY
-            self._context.schedule_check(broadcast.reply_time)
+        else:
+            self._schedule_reply(broadcast, PARTIAL_REPLY_DELAY)
+
+    def _schedule_reply(self, broadcast: _Broadcast, delay: float) -> None:
+        broadcast.reply_time = min(broadcast.reply_time, self._context.now + delay)
+        self._context.schedule_check(broadcast.reply_time)
 
     def _pass_on_replies(self, broadcast: _Broadcast) -> None:
-        broadcast.reply_time = None
+        broadcast.reply_time = math.inf
         broadcast.send_reply(
             RelayReply(
                 self._height,
@@ -237,5 +269,6 @@ class Relay:
                 broadcast.unreachable,
                 is_complete=not broadcast.pending_nodes,
                 lacking_labels=broadcast.lacking_labels,
+                chunk_count=len(broadcast.chunks.tail),
             )
         )

@@ -7,7 +7,7 @@ from functools import cached_property
 from tallynet.protocol.acceptors import CELL_LOG, read_acceptor_state
 from tallynet.protocol.cell_log import Admissions, CellState, VoteId
 from tallynet.protocol.context import Context
-from tallynet.protocol.fetch import Fetch
+from tallynet.protocol.fetch import Fetch, Fetches
 from tallynet.protocol.history import Epoch, History
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.layout import Cell
@@ -37,7 +37,7 @@ class VoteStore:
         self._history = history
         self._unsaved: list[Fragment] = []
         self._closed_sets: dict[int, Admissions] = {}
-        self._fetches: dict[int, Fetch] = {}
+        self._fetches = Fetches()
 
     @cached_property
     def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
@@ -95,16 +95,7 @@ class VoteStore:
     def fetch_closed_set(self, cell: Cell) -> Admissions | None:
         """Return the closed set of `cell`, or start fetching it and return None."""
         if (closed_set := self.get_closed_set(cell.index)) is None:
-            if cell.index not in self._fetches:
-                self._fetches[cell.index] = Fetch(
-                    self._context,
-                    lambda: itertools.chain(
-                        cell.iterate_leaders(self.epoch.height), self.iterate_keepers(cell)
-                    ),
-                    lambda: ClosedSetRequest(self._context.height, self.epoch.height, cell.index),
-                    lambda: self.report_loss(ClosedSetLost(self.epoch.height, cell.index)),
-                )
-            self._fetches[cell.index].renew_demand()
+            self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
         return closed_set
 
     def report_loss(self, message: ClosedSetLost | VoteLost) -> None:
@@ -154,9 +145,16 @@ class VoteStore:
         context.send_message(sender, reply)
 
     def check_timeouts(self) -> None:
-        self._fetches = {key: fetch for key, fetch in self._fetches.items() if not fetch.is_expired}
-        for fetch in self._fetches.values():
-            fetch.send_request()
+        self._fetches.check_timeouts()
+
+    def _create_fetch(self, cell: Cell) -> Fetch:
+        context, height = self._context, self.epoch.height
+        return Fetch(
+            context,
+            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_keepers(cell)),
+            lambda: ClosedSetRequest(context.height, height, cell.index),
+            lambda: self.report_loss(ClosedSetLost(height, cell.index)),
+        )
 
     def _build_key(self, cell_index: int) -> Key:
         return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))

@@ -16,9 +16,10 @@ from tallynet.simulation.storage import Storage
 
 _MESSAGE_TYPES: list[type] = [
     *(messages.Admission, messages.CarryReply, messages.CellClosed, messages.CellReply),
-    *(messages.CellRequest, messages.Decided, messages.Directive, messages.HistoryPage),
+    *(messages.CellAppend, messages.Decided, messages.Directive, messages.HistoryPage),
     *(messages.Receipts, messages.RelayReply, messages.RelayRequest, messages.RestoreRequest),
     *(messages.StoreFragments, messages.TaskResult, messages.Upload, messages.Welcome),
+    messages.CellRequest,
 ]
 _TRIGGERS: list[type | Table] = [*_MESSAGE_TYPES, *Table]
 _SPLIT_TRIGGERS: list[type] = [messages.Decided, messages.Decided, messages.Admission]

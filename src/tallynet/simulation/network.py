@@ -5,7 +5,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages import Message, decode_messages, encode_messages
+from tallynet.protocol.messages import (
+    Message,
+    RelayChunk,
+    decode_messages,
+    encode_messages,
+    split_frames,
+)
 from tallynet.simulation.node import Environment, Node, Process
 from tallynet.simulation.scenario import LinkFaults
 
@@ -89,9 +95,11 @@ class Network:
             messages = [message for message in messages if type(message) not in self.lost_types]
         if self._scenario.is_encoded:
             messages = decode_messages(encode_messages(messages))
-        self._transmit_frame(source, destination, messages)
-        if faults.duplication_probability and random.random() < faults.duplication_probability:
-            self._transmit_frame(source, destination, messages)
+        frames = split_frames(messages) if self._scenario.chunk_seconds and messages else [messages]
+        for frame in frames:
+            self._transmit_frame(source, destination, frame)
+            if faults.duplication_probability and random.random() < faults.duplication_probability:
+                self._transmit_frame(source, destination, frame)
 
     def _transmit_frame(self, source: int, destination: int, messages: list[Message]) -> None:
         delay, faults = self._draw_latency(), self.link_faults
@@ -100,6 +108,8 @@ class Network:
         elif not faults.is_reordering:
             now, link = self._scheduler.now, (source, destination)
             delay = max(delay, self._arrival_times.get(link, 0.0) - now + 1e-6)
+            if messages and type(messages[0]) is RelayChunk:
+                delay += self._scenario.chunk_seconds
             self._arrival_times[link] = now + delay
         self._scheduler.call_later(delay, self._deliver_frame, source, destination, messages)
 

@@ -79,6 +79,8 @@ class Scenario:
     genesis: Genesis
     timing: Timing = field(default_factory=Timing)
     max_latency_seconds: float = 0.05
+    # How long each chunk of a proposal blocks its connection, as labels do on a thin link.
+    chunk_seconds: float = 0.0
     max_sync_seconds: float = 0.01
     max_flush_delay_seconds: float = 0.0  # a driver handles the events of this time as one step
     max_clock_drift: float = 0.0
@@ -142,6 +144,8 @@ def generate_scenario(seed: int) -> Scenario:
     if random.random() < 0.06:
         weights = {**scenario.fault_weights, Fault.WIPE: 3.0}
         return replace(scenario, fault_weights=weights, disk_model=DiskModel.UNLIMITED_WIPES)
+    if random.random() < 0.15:
+        return replace(scenario, chunk_seconds=random.choice([0.5, 2.0]))
     return scenario
 
 

@@ -1,0 +1,55 @@
+"""Links on which the labels take longer than the failure detector's timeout."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import RelayChunk
+from tallynet.protocol.timing import Timing
+from tallynet.simulation.network import Cut
+from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
+
+CHUNK_BYTES = 16  # a proposal has about 8 chunks
+
+
+def start_slow_network(peer_count, seed, chunk_seconds, **settings):
+    timing = Timing(measurement_interval=0)
+    return start_network(
+        peer_count, timing, seed, chunk_seconds, relay_chunk_bytes=CHUNK_BYTES, **settings
+    )
+
+
+def count_marks(simulation, mark):
+    return sum(process.peer.marks[mark] for process in simulation.list_processes())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_slow_proposal_is_sent_once_and_suspects_no_peer(seed):
+    chunk_counts = []
+    for chunk_seconds in (0, 3):
+        simulation = start_slow_network(5, seed, chunk_seconds)
+        message_counts = count_sent_messages(simulation)
+        run_round(simulation, range(5))
+        chunk_counts.append(message_counts[RelayChunk])
+
+    assert chunk_counts[0] == chunk_counts[1] > 0
+    assert count_marks(simulation, Mark.PEER_SUSPECTED) == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("peer_count", [14, 21])
+def test_one_of_two_duelling_proposers_finishes(peer_count, seed):
+    """A cut makes the backup lead while the proposer is sending. Both reach a quorum."""
+    simulation = start_slow_network(peer_count, seed, chunk_seconds=3, holders_per_cell=7)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    proposer, backup, *_ = dict.fromkeys(layout.iterate_proposers(height))
+    leaders = {next(cell.iterate_leaders(height)) for cell in layout.cells}
+    submit_votes(simulation, range(peer_count))
+    simulation.scheduler.advance_time(2)
+    simulation.network.cuts.append(
+        Cut(PeerSet.from_indices([proposer]), PeerSet.from_indices({backup, *leaders} - {proposer}))
+    )
+    simulation.wait_for_round(1, 120)  # about four transfers
+
+    marks = (Mark.PROPOSER_PREEMPTED, Mark.BALLOT_DEFERRED)
+    assert any(count_marks(simulation, mark) for mark in marks)
