@@ -6,9 +6,10 @@ Needs Linux, root, iproute2 and nftables. All traffic stays in four new network 
              ├── router (source NAT; forwards no new inbound connection) ── public
     roaming ─┘
 
-In round `--roaming-round`, the roaming peer gets another local and public address after half of the
-peers have voted. Its old connections get no reset. The exit status is 1 if a peer has wrong labels,
-or the participants are not the acknowledged voters. Bytes are TCP payload, and KB is 1,000 bytes.
+After half of the peers have voted, the roaming peer gets another public address in round
+`--rebinding-round`, and another local address in round `--roaming-round`. Its old connections get
+no reset. The exit status is 1 if a peer has wrong labels, or the participants are not the
+acknowledged voters. Bytes are TCP payload, and KB is 1,000 bytes.
 """
 
 import argparse
@@ -60,6 +61,11 @@ table ip firewall {{
         oifname "public" masquerade
     }}
 }}
+"""
+REBINDING_RULES = f"""
+insert rule ip firewall postrouting ip saddr {OLD_ROAMING_ADDRESS} snat to {NEW_PUBLIC_ADDRESS}
+insert rule ip firewall forward ct original ip saddr {OLD_ROAMING_ADDRESS} \\
+    ct reply ip daddr {SUBNETS["public"]}.1 drop
 """
 # Column: (metric, factor, whether the growth during the round is reported).
 COLUMNS = {
@@ -133,7 +139,12 @@ def can_connect(source_role: str, destination_role: str) -> bool:
     return True
 
 
-def change_roaming_address() -> None:
+def change_public_address() -> None:
+    """As a carrier's NAT does: the device sees no event, and its old mappings are dropped."""
+    run_command("router", "nft -f -", REBINDING_RULES)
+
+
+def change_local_address() -> None:
     run_command("roaming", f"ip address delete {OLD_ROAMING_ADDRESS}/24 dev uplink")
     run_command("roaming", f"ip address add {NEW_ROAMING_ADDRESS}/24 dev uplink")
     run_command("roaming", f"ip route replace default via {SUBNETS['roaming']}.1")
@@ -194,7 +205,7 @@ class Fleet:
             return list(executor.map(call_peer, range(len(self.roles)) if peers is None else peers))
 
 
-def run_round(fleet: Fleet, round_number: int, changes_address: bool) -> bool:
+def run_round(fleet: Fleet, round_number: int, change_address: Callable[[], None] | None) -> bool:
     """Print one table row for each group. Return whether the round is correct."""
     peer_count = len(fleet.roles)
     votes = generate_votes(round_number, peer_count)
@@ -212,9 +223,9 @@ def run_round(fleet: Fleet, round_number: int, changes_address: bool) -> bool:
 
     before = fleet.call_peers(lambda _, client: read_metrics(client))
     start_time = time.monotonic()
-    if changes_address:
+    if change_address is not None:
         fleet.call_peers(submit_vote, range(peer_count // 2))
-        change_roaming_address()
+        change_address()
     results = fleet.call_peers(complete_round)
     after = fleet.call_peers(lambda _, client: read_metrics(client))
     (record,) = fleet.call_peers(lambda _, client: client.get_record(round_number), [0])
@@ -254,7 +265,8 @@ def parse_arguments() -> argparse.Namespace:
         default=0,
         help="pause between rounds; the firewall forgets a connection that is idle for 2/3 of it",
     )
-    parser.add_argument("--roaming-round", type=int, default=5, help="0 for none")
+    parser.add_argument("--roaming-round", type=int, default=6, help="0 for none")
+    parser.add_argument("--rebinding-round", type=int, default=4, help="before --roaming-round")
     parser.add_argument("--roaming-host", default="0.0.0.0", help="its host in the roster")
     return parser.parse_args()
 
@@ -286,10 +298,14 @@ def main() -> int:
             header += [f"{column}, mean / max" for column in COLUMNS]
             print_row(header)
             print_row(["---"] * len(header))
+            changes = {
+                arguments.rebinding_round: change_public_address,
+                arguments.roaming_round: change_local_address,
+            }
             results = []
             for number in range(1, arguments.rounds + 1):
                 time.sleep(arguments.idle_seconds if number > 1 else 0)
-                results.append(run_round(fleet, number, number == arguments.roaming_round))
+                results.append(run_round(fleet, number, changes.get(number)))
         finally:
             stop_cluster(fleet.cluster)
     return int(not all(results))

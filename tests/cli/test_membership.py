@@ -57,14 +57,37 @@ def test_device_keeps_its_key_and_gets_a_valid_directory(cluster, tmp_path):
     member = peer.config.member
     assert (member.cohort, member.uplink_kbps, member.accepts_inbound) == ("ελληνικά", 256, False)
     assert (peer.private_key, peer.config.api_port) == (private_key, 5003)
-    assert "already has a certificate" in run_command(*arguments, exit_code=1)
+    assert [contact.index for contact in peer.contacts] == [2]
+
+
+def test_repeated_install_updates_only_the_contacts(cluster, create_stopped_cluster, tmp_path):
+    directory = cluster.get_peer_directory(cluster.peers[0])
+    config = load_peer_directory(directory).config
+    requests = [create_request(tmp_path / str(port), port) for port in (5000, 5002)]
+    run_operator_command("sign", cluster, *requests)
+    run_operator_command("revoke", cluster, 2)
+    assert f"peer 3: {requests[1]}" in run_operator_command("sign", cluster, requests[1])
+
+    run_command("membership", "install", directory, cluster.directory / "sign")
+
+    peer = load_peer_directory(directory)
+    assert (peer.config, [contact.index for contact in peer.contacts]) == (config, [3])
+    run_operator_command("sign", other_cluster := create_stopped_cluster(1), *requests)
+    arguments = ("membership", "install", directory, other_cluster.directory / "sign")
+    assert "certificate of another network" in run_command(*arguments, exit_code=1)
+
+
+def test_only_an_outbound_only_device_needs_no_host(tmp_path):
+    arguments = ("membership", "request", tmp_path / "a")
+    assert "an address that other peers can connect to" in run_command(*arguments, exit_code=1)
+    run_command(*arguments, "--outbound-only")
 
 
 def test_index_is_never_reused(cluster, tmp_path):
     first_request = create_request(tmp_path / "a", 5000)
     for _ in range(2):
         run_operator_command("sign", cluster, first_request, first_request)
-        assert read_indices(cluster) == [2]
+        assert read_indices(cluster) == [2, 2]
     run_operator_command("revoke", cluster, 2)
     output = run_operator_command("sign", cluster, first_request, exit_code=1)
     assert "revoked key of peer 2" in output
@@ -115,9 +138,11 @@ def test_wrong_certificate_is_refused(cluster, tmp_path):
     output = run_command("membership", "install", tmp_path / "b", path, exit_code=1)
     assert "no certificate is for the key" in output
     certificates = read_document(path, Certificates)
-    write_document(path, replace(certificates, members=[replace(certificates.members[0], index=7)]))
-    output = run_command("membership", "install", tmp_path / "a", path, exit_code=1)
-    assert "invalid signature" in output
+    for field in ("members", "contacts"):
+        altered = [replace(certificates.members[0], index=7)]
+        write_document(path, replace(certificates, **{field: altered}))
+        output = run_command("membership", "install", tmp_path / "a", path, exit_code=1)
+        assert "invalid signature" in output
 
 
 def test_signing_needs_the_key_and_the_ledger(cluster, create_stopped_cluster):

@@ -59,6 +59,10 @@ def test_outbound_only_peers_may_share_host_and_port(read_text):
     assert len(read_text(text)) == 2
 
 
+def test_phones_without_an_address_may_use_equal_api_ports(read_text):
+    assert len(read_text("host,port,api_port,outbound_only" + 2 * "\n0.0.0.0,1,2,yes")) == 2
+
+
 @pytest.mark.parametrize(
     ("text", "expected_message"),
     [
@@ -76,6 +80,7 @@ def test_outbound_only_peers_may_share_host_and_port(read_text):
         (CLEAN.replace("256", "-256"), "row 2: uplink_kbps is '-256'"),
         (CLEAN.replace("127.0.0.2", "127.0.0.256"), "row 2: host is '127.0.0.256'"),
         (CLEAN.replace("127.0.0.2", "127.0.0.2:7000"), "row 2: host is '127.0.0.2:7000'"),
+        (CLEAN.replace("127.0.0.2", "0.0.0.0"), "row 2: host is 0.0.0.0; expected an address"),
         (CLEAN.replace("yes", "maybe"), "row 3: outbound_only is 'maybe'"),
         (CLEAN.replace("日本語", "x" * 65), "row 2: cohort is 'xxx"),
         (CLEAN.replace("日本語", "\x1b[2J"), "no control characters"),

@@ -20,19 +20,25 @@ SO_ATTACH_FILTER = 26  # Linux; it needs no privilege
 BPF_RETURN = 0x06
 
 
-def install_connection_drop(api_port):
+def drop_inbound_packets(tcp_socket):
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    option = struct.pack("HP", 1, ctypes.addressof(program))
+    tcp_socket.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, option)
+
+
+def install_connection_drop(api_port, unacknowledged_timeout_seconds=1):
     """On SIGUSR1, discard each packet of the open peer connections, as a firewall does."""
-    driver.TransportLimits = functools.partial(TransportLimits, unacknowledged_timeout_seconds=1)
+    driver.TransportLimits = functools.partial(
+        TransportLimits, unacknowledged_timeout_seconds=unacknowledged_timeout_seconds
+    )
 
     def drop_connections(*_):
-        program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
-        option = struct.pack("HP", 1, ctypes.addressof(program))
         for connection in psutil.Process().net_connections("tcp4"):
             if connection.raddr and connection.laddr.port != api_port:
                 with contextlib.closing(
                     socket.fromfd(connection.fd, socket.AF_INET, socket.SOCK_STREAM)
                 ) as duplicate:
-                    duplicate.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, option)
+                    drop_inbound_packets(duplicate)
         log_info("connections_dropped")
 
     signal.signal(signal.SIGUSR1, drop_connections)

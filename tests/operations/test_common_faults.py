@@ -108,6 +108,17 @@ def test_silently_dropped_connections_are_logged_and_replaced(prepare_network):
         )
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs socket filters and TCP_INFO")
+def test_outbound_only_peer_replaces_dropped_connections_without_a_timeout(prepare_network):
+    _, peers = prepare_network(3, outbound_only=[2], quorum_percent=100)
+    start_instrumented_peers(peers, lambda p: f"install_connection_drop({p.config.api_port}, 1000)")
+    expected_labels = run_process_round(peers, 1)
+    trigger_instrumentation(peers[2], "connections_dropped")
+
+    assert run_process_round(peers, 2) == expected_labels
+    assert peers[2].has_logged("connections_replaced")
+
+
 def test_half_of_a_vote_request_has_no_effect(prepare_network):
     _, (peer,) = prepare_network(1)
     processes.start_peers([peer])

@@ -7,7 +7,7 @@ import msgspec
 
 from tallynet.client import Client
 from tallynet.cluster.enrollment import JoinRequest, create_request, install_certificate
-from tallynet.cluster.processes import build_peer_command
+from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.protocol.decision import Decision
@@ -15,7 +15,13 @@ from tallynet.protocol.serialization import decode_value
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.cli.test_membership import read_state, run_rounds_until
-from tests.cluster.support import create_clients, run_command, wait_until
+from tests.cluster.support import (
+    HANG_TIMEOUT_SECONDS,
+    create_clients,
+    run_command,
+    submit_votes,
+    wait_until,
+)
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
@@ -27,26 +33,50 @@ from tests.simulation.support import (
 )
 
 
+def start_devices(stack, cluster, path, entries):
+    """Enroll a device for each of `entries`. Return their clients by index, once all are ready."""
+    directories = [path / str(entry.api_port) for entry in entries]
+    requests = list(map(create_request, directories, entries))
+    certificates = sign_requests(cluster.directory, requests)
+    devices = {}
+    for directory in directories:
+        member = install_certificate(directory, certificates)
+        process = stack.enter_context(subprocess.Popen(build_peer_command(directory)))
+        stack.callback(process.kill)
+        devices[member.index] = Client.from_peer_directory(directory)
+    wait_until(lambda: all(read_state(device) == "ready" for device in devices.values()))
+    return devices
+
+
+def test_device_joins_after_every_genesis_peer_is_gone(
+    create_running_cluster, free_ports, tmp_path
+):
+    cluster = create_running_cluster(1)
+    entries = [
+        RosterEntry(LOOPBACK_HOST, free_ports[i], free_ports[-i], outbound_only=i == 4)
+        for i in range(1, 5)
+    ]
+    with contextlib.ExitStack() as stack:
+        devices = start_devices(stack, cluster, tmp_path, entries[:3])
+        devices[1].submit_removals(sign_removals(cluster.directory, [0]))
+        wait_until(lambda: all(d.get_status().registered_count == 3 for d in devices.values()))
+        stop_cluster(cluster)
+
+        devices |= start_devices(stack, cluster, tmp_path, entries[3:])
+
+        submit_votes(devices, 1)
+        assert devices[4].get_record(1, HANG_TIMEOUT_SECONDS).participants == [1, 2, 3, 4]
+
+
 def test_batch_joins_and_leaves_a_running_cluster(create_running_cluster, free_ports, tmp_path):
     cluster = create_running_cluster(3)
     clients = create_clients(cluster)
-    directories = {index: tmp_path / str(index) for index in range(3, 7)}
-    requests = [
-        create_request(
-            directory,
-            RosterEntry(LOOPBACK_HOST, free_ports[i], free_ports[-i], outbound_only=i % 2 == 0),
-        )
-        for i, directory in directories.items()
+    entries = [
+        RosterEntry(LOOPBACK_HOST, free_ports[i], free_ports[-i], outbound_only=i % 2 == 0)
+        for i in range(3, 7)
     ]
-    certificates = sign_requests(cluster.directory, requests)
     with contextlib.ExitStack() as stack:
-        devices = {}
-        for index, directory in directories.items():
-            install_certificate(directory, certificates)
-            process = stack.enter_context(subprocess.Popen(build_peer_command(directory)))
-            stack.callback(process.kill)
-            devices[index] = Client.from_peer_directory(directory)
-        wait_until(lambda: all(read_state(device) == "ready" for device in devices.values()))
+        devices = start_devices(stack, cluster, tmp_path, entries)
         assert run_rounds_until(clients | devices, lambda _: True).participants == list(range(7))
 
         clients[0].submit_removals(sign_removals(cluster.directory, [4, 5, 6]))
@@ -54,7 +84,8 @@ def test_batch_joins_and_leaves_a_running_cluster(create_running_cluster, free_p
         record = run_rounds_until(clients | {3: devices[3]}, lambda _: True)
 
         assert (record.participants, record.registered_count) == ([0, 1, 2, 3], 4)
-        run_command("audit", cluster.directory, directories[3], "--round", record.round)
+        device_directory = tmp_path / str(entries[0].api_port)
+        run_command("audit", cluster.directory, device_directory, "--round", record.round)
 
 
 def test_thousands_of_certificates_are_signed_and_revoked(create_running_cluster, tmp_path):

@@ -77,6 +77,7 @@ class Endpoint:
     removed: frozenset[int] = frozenset()
     frames: list[tuple[int, bytes]] = field(default_factory=list)
     failures: list[int] = field(default_factory=list)
+    reconnections: list[int] = field(default_factory=list)
     transport: Transport = field(init=False)
 
 
@@ -95,6 +96,7 @@ async def start_endpoint(
         authenticator,
         lambda peer, frame: endpoint.frames.append((peer, frame)),
         endpoint.failures.append,
+        endpoint.reconnections.append,
         TransportLimits(**limits),
     )
     await endpoint.transport.start()

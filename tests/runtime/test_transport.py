@@ -176,6 +176,7 @@ async def test_reconnecting_peer_replaces_its_dead_connection(is_restart):
     await exchange_frame(second, first)
     await exchange_frame(first, second)
     assert first.transport.count_connections() == 1
+    assert (first.failures, first.reconnections) == ([], [1])
 
 
 @run_async
@@ -200,6 +201,22 @@ async def test_send_queue_and_frame_size_are_bounded():
     for _ in range(5):
         first.transport.send_frame(1, bytes(24 * 2**20))
     assert first.failures == [1, 1]
+
+
+@run_async
+async def test_sum_of_send_queues_is_bounded_at_the_cost_of_the_longest():
+    network = create_network(4)
+    sender = await start_endpoint(network, 0, total_queued_bytes=100_000)
+    receivers = {index: await start_endpoint(network, index) for index in (1, 2, 3)}
+    for peer, size in {1: 30_000, 2: 60_000, 3: 20_000}.items():
+        sender.transport.send_frame(peer, bytes(size))
+    assert sender.failures == [2]
+    await wait_until(lambda: receivers[1].frames and receivers[3].frames)
+
+    for frame_count in range(1, 5):  # bytes that were sent do not count
+        sender.transport.send_frame(2, bytes(60_000))
+        await wait_until(lambda count=frame_count: len(receivers[2].frames) == count)
+    assert sender.failures == [2]
 
 
 @run_async

@@ -32,7 +32,11 @@ def membership() -> None:
 
 @membership.command("request")
 @click.argument("peer_directory", type=OUTPUT_DIRECTORY)
-@click.option("--host", required=True, help="Name or IP address of this device.")
+@click.option(
+    "--host",
+    default=roster.ANY_HOST,
+    help="Name or IP address at which others reach this device; not needed with --outbound-only.",
+)
 @click.option("--port", type=PORT, default=roster.DEFAULT_FIRST_PORT, help="Port for other peers.")
 @click.option("--api-port", type=PORT, default=roster.DEFAULT_FIRST_API_PORT, help="HTTP API port.")
 @click.option("--uplink-kbps", default=0, help="Link rate hint; 0 if unknown.")
@@ -56,8 +60,8 @@ def sign_certificates(directory: Path, requests: tuple[Path, ...], output: Path)
     _check_output_path(directory, output)
     certificates = sign_requests(directory, requests)
     write_document(output, certificates)
-    for member in certificates.members:
-        click.echo(f"peer {member.index}: {member.host}:{member.port}")
+    for path, member in zip(requests, certificates.members, strict=True):
+        click.echo(f"peer {member.index}: {path}")
     click.echo(f"Send {output} to these devices.")
 
 
@@ -65,7 +69,10 @@ def sign_certificates(directory: Path, requests: tuple[Path, ...], output: Path)
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @click.argument("certificates_path", metavar="CERTIFICATES", type=EXISTING_FILE)
 def install_membership(peer_directory: Path, certificates_path: Path) -> None:
-    """On a device: complete PEER_DIRECTORY with its certificate from CERTIFICATES."""
+    """On a device: complete PEER_DIRECTORY with its certificate from CERTIFICATES.
+
+    For a peer that has its certificate, only update the addresses at which it finds the network.
+    """
     certificates = read_document(certificates_path, Certificates)
     member = install_certificate(peer_directory, certificates)
     click.echo(

@@ -14,10 +14,12 @@ from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.signatures import verify_change
 from tallynet.runtime.directory import (
     CONFIG_NAME,
+    CONTACTS_NAME,
     GENESIS_NAME,
     KEY_NAME,
     STATE_NAME,
     create_peer_directory,
+    load_peer_directory,
 )
 from tallynet.runtime.files import sync_directory, write_new_file
 from tallynet.runtime.keys import generate_peer_key
@@ -35,6 +37,7 @@ class Certificates(Struct, frozen=True):
 
     genesis: Genesis
     members: list[Member]
+    contacts: list[Member]  # every certificate that accepts connections and is not revoked
 
 
 def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
@@ -47,16 +50,24 @@ def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
 
 
 def install_certificate(peer_directory: Path, certificates: Certificates) -> Member:
-    """Complete a directory from `create_request`, so that `tallynet peer run` joins the network."""
+    """Complete a directory from `create_request`, so that `tallynet peer run` joins the network.
+
+    In a directory that is complete, replace only the contacts.
+    """
     if (peer_directory / CONFIG_NAME).exists():
-        raise OperatorError(f"{peer_directory} already has a certificate")
+        directory = load_peer_directory(peer_directory)
+        if directory.genesis != certificates.genesis:
+            raise OperatorError(f"{peer_directory} already has a certificate of another network")
+        _verify_certificates(certificates.contacts, certificates.genesis)
+        write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
+        return directory.config.member
     request = read_document(peer_directory / REQUEST_NAME, JoinRequest)
     genesis = certificates.genesis
     member = next((m for m in certificates.members if m.public_key == request.public_key), None)
     if member is None:
         raise OperatorError(f"no certificate is for the key in {peer_directory / REQUEST_NAME}")
-    if not verify_change(member, genesis.operator_public_key, genesis.compute_digest()):
-        raise OperatorError(f"the certificate of peer {member.index} has an invalid signature")
+    _verify_certificates([member, *certificates.contacts], genesis)
+    write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
     config = build_peer_config(member, request.entry.api_port)
     with tempfile.TemporaryDirectory(dir=peer_directory) as temporary_name:
         source = Path(temporary_name, "peer")
@@ -67,3 +78,10 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
                 (source / name).replace(peer_directory / name)
                 sync_directory(peer_directory)
     return member
+
+
+def _verify_certificates(members: list[Member], genesis: Genesis) -> None:
+    genesis_digest = genesis.compute_digest()
+    for member in members:
+        if not verify_change(member, genesis.operator_public_key, genesis_digest):
+            raise OperatorError(f"the certificate of peer {member.index} has an invalid signature")

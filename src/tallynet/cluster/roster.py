@@ -14,6 +14,8 @@ from msgspec import Struct
 from tallynet.errors import OperatorError
 
 LOOPBACK_HOST = "127.0.0.1"
+ANY_HOST = "0.0.0.0"
+UNSPECIFIED_HOSTS = (ANY_HOST, "::")
 # Both ranges end below the ephemeral ports of Linux (32768) for up to 10,000 peers.
 DEFAULT_FIRST_PORT = 21_000
 DEFAULT_FIRST_API_PORT = 11_000
@@ -52,6 +54,11 @@ class RosterEntry(Struct, frozen=True):
     def __post_init__(self) -> None:
         if self.host != normalize_host(self.host):
             raise RosterError(f"host is {self.host!r}; expected {normalize_host(self.host)!r}")
+        if self.host in UNSPECIFIED_HOSTS and not self.outbound_only:
+            raise RosterError(
+                f"host is {self.host}; expected an address that other peers can connect to, "
+                "unless the peer is outbound-only"
+            )
         limits = {
             "port": (1, MAX_PORT),
             "api_port": (1, MAX_PORT),
@@ -204,6 +211,8 @@ def _validate_unique_addresses(entries: Mapping[int, RosterEntry]) -> None:
     """Refuse two listeners on one port of one machine. All loopback hosts are one machine."""
     owners: dict[tuple[str, str, int], str] = {}
     for row_number, entry in entries.items():
+        if entry.host in UNSPECIFIED_HOSTS:  # it identifies no machine
+            continue
         is_loopback = entry.host in ("localhost", "::1") or entry.host.startswith("127.")
         machine = LOOPBACK_HOST if is_loopback else entry.host
         listeners = [("api_port", LOOPBACK_HOST, entry.api_port)]

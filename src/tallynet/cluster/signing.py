@@ -20,7 +20,7 @@ from tallynet.runtime.directory import GENESIS_NAME
 def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificates:
     """Give each request the next index. A repeated request gets its earlier certificate again.
 
-    If any request is refused, none is signed.
+    The certificates are in the order of `request_paths`. If any request is refused, none is signed.
     """
     with update_ledger(directory) as (ledger, operator_key):
         genesis = _load_genesis(directory, operator_key)
@@ -31,7 +31,7 @@ def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificate
             for member in members.values()
             if member.accepts_inbound and member.index not in ledger.removed_indices
         }
-        certificates: dict[int, Member] = {}
+        certificates: list[Member] = []
         for path in request_paths:
             request = read_document(path, JoinRequest)
             if (member := members.get(request.public_key)) is None:
@@ -50,8 +50,13 @@ def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificate
                 raise OperatorError(
                     f"{path} has the key of peer {member.index} but differs from its certificate"
                 )
-            certificates[member.index] = member
-    return Certificates(genesis, list(certificates.values()))
+            certificates.append(member)
+    contacts = [
+        member
+        for member in ledger.joins
+        if member.accepts_inbound and member.index not in ledger.removed_indices
+    ]
+    return Certificates(genesis, certificates, contacts)
 
 
 def sign_removals(directory: Path, indices: Sequence[int]) -> list[Removal]:

@@ -30,7 +30,15 @@ from tallynet.runtime.handshake import (
 )
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_warning
-from tallynet.runtime.sockets import connect_socket, set_user_timeout
+from tallynet.runtime.sockets import (
+    CONNECT_ERRORS,
+    Source,
+    TcpState,
+    connect_socket,
+    read_tcp_state,
+    set_user_timeout,
+)
+from tallynet.runtime.tasks import start_background_task
 
 MAX_HANDSHAKE_RECORD_BYTES = 4_096
 
@@ -74,6 +82,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, owner: ConnectionOwner) -> None:
         self.peer = -1  # of an inbound connection: unknown until its request has arrived
         self.remote_link_id = b""
+        self.local_address = ""  # set on an outbound connection
         self.is_connected = False
         self.is_closing = False
         self._owner = owner
@@ -90,12 +99,12 @@ class Connection(asyncio.Protocol):
         self._has_remote_closed = False
         self._has_ended = False
 
-    def dial_peer(self, remote: Member, link_id: bytes, source_addresses: dict[int, str]) -> None:
+    def dial_peer(self, remote: Member, link_id: bytes, source: Source) -> None:
         self.peer = remote.index
         self._request = (remote, link_id)
         self._handle_record = self._handle_response
         self._start_timeout(self._owner.limits.connect_timeout_seconds, "connect")
-        self._dial_task = self._loop.create_task(self._open_stream(remote, source_addresses))
+        self._dial_task = start_background_task(self._open_stream(remote, source))
 
     def send_response(self, link_id: bytes) -> None:
         self._write_handshake_record(write_response(self._noise, Response(link_id)))
@@ -108,6 +117,9 @@ class Connection(asyncio.Protocol):
 
     def get_queued_bytes(self) -> int:
         return self._stream.get_write_buffer_size()
+
+    def read_tcp_state(self) -> TcpState:
+        return read_tcp_state(self._stream)
 
     def close_gracefully(self) -> None:
         if not self.is_closing:
@@ -162,12 +174,13 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(str(exc) if exc else "closed")
 
-    async def _open_stream(self, remote: Member, source_addresses: dict[int, str]) -> None:
+    async def _open_stream(self, remote: Member, source: Source) -> None:
         try:
-            tcp_socket = await connect_socket(remote, source_addresses)
+            tcp_socket = await connect_socket(remote, source)
             self._dial_task = None  # from here on, connection_made completes an abort
+            self.local_address = tcp_socket.getsockname()[0]
             await self._loop.create_connection(lambda: self, sock=tcp_socket)
-        except (OSError, UnicodeError, OverflowError) as error:  # also an invalid host or port
+        except CONNECT_ERRORS as error:
             self._dial_task = None
             self._end(str(error))
 

@@ -23,6 +23,7 @@ CONFIG_FORMAT_VERSION = 1
 CONFIG_NAME = "peer.json"
 KEY_NAME = "peer.key"
 GENESIS_NAME = "genesis.msgpack"
+CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
 
 _Parsed = TypeVar("_Parsed")
@@ -48,6 +49,7 @@ class PeerDirectory:
     private_key: bytes = field(repr=False)
     genesis: Genesis = field(repr=False)
     genesis_digest: bytes
+    contacts: tuple[Member, ...] = field(repr=False)  # peers that have joined since the genesis
 
     @property
     def state_path(self) -> Path:
@@ -95,7 +97,13 @@ def load_peer_directory(path: Path) -> PeerDirectory:
             f"the member in {path / CONFIG_NAME} (peer {member.index}) is neither an entry of "
             f"{GENESIS_NAME} nor signed by the operator of that network"
         )
-    return PeerDirectory(path, config, private_key, genesis, genesis_digest)
+    contacts: tuple[Member, ...] = ()
+    if (path / CONTACTS_NAME).exists():
+        contacts = _parse_file(
+            path / CONTACTS_NAME, msgspec.json.Decoder(tuple[Member, ...]).decode
+        )
+    other_contacts = tuple(contact for contact in contacts if contact.index != member.index)
+    return PeerDirectory(path, config, private_key, genesis, genesis_digest, other_contacts)
 
 
 @contextlib.contextmanager

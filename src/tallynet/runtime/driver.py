@@ -12,16 +12,19 @@ from tallynet.protocol.interface import WriteBatch
 from tallynet.protocol.messages import (
     WIRE_VERSION,
     Message,
+    Pong,
     RemoteProtocolError,
     decode_messages,
     encode_frames,
 )
 from tallynet.protocol.peer import Peer
+from tallynet.runtime.contacts import ping_contacts
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.handshake import Authenticator, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage, StorageUnavailableError
+from tallynet.runtime.tasks import start_background_task
 from tallynet.runtime.transport import Transport
 
 WRITE_RETRY_SECONDS = 1.0
@@ -43,7 +46,12 @@ class Driver:
             genesis, member, directory.private_key, WIRE_VERSION, lambda: self.peer.registry
         )
         self.transport = Transport(
-            authenticator, self._deliver_frame, self._report_failure, TransportLimits()
+            authenticator,
+            self._deliver_frame,
+            self._report_failure,
+            self._report_reconnection,
+            TransportLimits(),
+            directory.contacts,
         )
         self.storage_error: str | None = None
         self.commit_count = 0
@@ -52,6 +60,7 @@ class Driver:
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
         self._storage = storage
         self._write_task: asyncio.Task[None] | None = None
+        self._contact_task: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
         self._deadline = float("inf")
         self._timer: asyncio.TimerHandle | None = None
@@ -62,6 +71,10 @@ class Driver:
 
     async def start(self) -> None:
         await self.transport.start()
+        if contacts := self.directory.contacts:
+            self._contact_task = start_background_task(
+                ping_contacts(self.peer, self.transport, contacts)
+            )
         self.schedule_flush()
 
     def stop(self, error: BaseException | None = None) -> None:
@@ -69,7 +82,7 @@ class Driver:
             return
         self.stopped.set_result(error)
         self.transport.close()
-        for pending in (self._timer, self._write_task):
+        for pending in (self._timer, self._write_task, self._contact_task):
             if pending is not None:
                 pending.cancel()
 
@@ -108,6 +121,11 @@ class Driver:
             self.peer.handle_connection_failure(peer, time.monotonic())
         except Exception as error:
             self.stop(error)
+
+    def _report_reconnection(self, peer: int) -> None:
+        """The failure makes `Peer` retransmit, and the handshake has proved what a `Pong` does."""
+        self._report_failure(peer)
+        self.peer.handle_message(peer, Pong(0), time.monotonic())
 
     def _flush_effects(self) -> None:
         self._is_flush_scheduled = False

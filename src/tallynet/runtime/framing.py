@@ -11,7 +11,8 @@ from tallynet.runtime.handshake import WireError
 
 LENGTH_BYTES = 2
 MAX_RECORD_BYTES = 65_535
-MAX_CHUNK_BYTES = MAX_RECORD_BYTES - 16  # the authentication tag has 16 bytes
+TAG_BYTES = 16
+MAX_CHUNK_BYTES = MAX_RECORD_BYTES - TAG_BYTES
 MAX_FRAME_BYTES = 48 * 2**20  # a message of 32 MiB, and others that are sent with it
 
 

@@ -14,7 +14,11 @@ class TransportLimits:
     # An incomplete frame must grow by `frame_progress_bytes` in each `frame_progress_seconds`.
     frame_progress_seconds: float = 60.0
     frame_progress_bytes: int = 4_096
+    # How often an outbound-only peer looks for connections that a change of address has broken.
+    path_check_seconds: float = 1.0
     queued_bytes_per_peer: int = 64 * 2**20
+    # Above this sum of all send queues, the peers with the longest ones are disconnected.
+    total_queued_bytes: int = 256 * 2**20
     # Above this number of connected peers, the longest idle ones are disconnected.
     link_count: int = 400
     minimum_idle_seconds: float = 2.0

@@ -12,17 +12,19 @@ import asyncio
 import heapq
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
 from tallynet.runtime.connection import Connection, TrafficCounters
-from tallynet.runtime.framing import MAX_FRAME_BYTES
+from tallynet.runtime.framing import LENGTH_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_warning
-from tallynet.runtime.sockets import resolve_host
+from tallynet.runtime.path_monitor import PathMonitor
+from tallynet.runtime.sockets import CONNECT_ERRORS, Source, connect_socket, resolve_host
+from tallynet.runtime.tasks import start_background_task
 
 LISTEN_BACKLOG = 1_024
 
@@ -44,12 +46,20 @@ class _Link:
     queue: list[bytes] = field(default_factory=list)  # frames that wait for a connection
     queued_bytes: int = 0
     last_use_time: float = field(default_factory=time.monotonic)
+    has_lost_frames: bool = False  # possibly, on a connection that is being replaced
+
+    def count_unsent_bytes(self) -> int:
+        return self.queued_bytes + (
+            self.established[0].get_queued_bytes() if self.established else 0
+        )
 
 
 class Transport:
     """`deliver_frame(peer, frame)` may raise `WireError`, which closes that peer's connections.
 
     `report_failure(peer)` means that the peer is unreachable and that frames may have been lost.
+    `report_reconnection(peer)` means that frames may have been lost, but the peer is reachable.
+    `contacts` can be dialled before the registry lists them.
     """
 
     def __init__(
@@ -57,16 +67,22 @@ class Transport:
         authenticator: Authenticator,
         deliver_frame: Callable[[int, bytes], None],
         report_failure: Callable[[int], None],
+        report_reconnection: Callable[[int], None],
         limits: TransportLimits,
+        contacts: Iterable[Member] = (),
     ) -> None:
         self.authenticator = authenticator
         self.limits = limits
         self.counters = TrafficCounters()
         self._deliver_frame = deliver_frame
         self._report_failure = report_failure
+        self._report_reconnection = report_reconnection
+        self._contacts = {contact.index: contact for contact in contacts}
         self._links: dict[int, _Link] = {}
+        self._unsent_bytes_bound = 0  # the sum over all links is at most this
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
-        self._source_addresses: dict[int, str] = {}
+        self._source = Source({}, is_required=True)
+        self._monitor_task: asyncio.Task[None] | None = None
         self._server: asyncio.Server | None = None
         self._eviction_timer: asyncio.TimerHandle | None = None
         self._is_suspended = False
@@ -74,7 +90,7 @@ class Transport:
     async def start(self) -> None:
         member = self.authenticator.member
         try:
-            self._source_addresses = await resolve_host(member.host)
+            self._source = Source(await resolve_host(member.host), member.accepts_inbound)
             if member.accepts_inbound:
                 self._server = await asyncio.get_running_loop().create_server(
                     lambda: Connection(self), member.host, member.port, backlog=LISTEN_BACKLOG
@@ -83,13 +99,21 @@ class Transport:
             raise OperatorError(
                 f"peer {member.index} cannot listen on {member.host}:{member.port}: {error}"
             ) from error
+        if not member.accepts_inbound:
+            monitor = PathMonitor(
+                self._list_connections, self._can_connect, self._replace_connections
+            )
+            self._monitor_task = start_background_task(
+                monitor.check_periodically(self.limits.path_check_seconds)
+            )
 
     def close(self) -> None:
         self.suspend_traffic()
         if self._server is not None:
             self._server.close()
-        if self._eviction_timer is not None:
-            self._eviction_timer.cancel()
+        for pending in (self._eviction_timer, self._monitor_task):
+            if pending is not None:
+                pending.cancel()
 
     def suspend_traffic(self) -> None:
         """Close every connection, refuse new ones and discard frames, until `resume_traffic`."""
@@ -104,7 +128,7 @@ class Transport:
         self._is_suspended = False
 
     def count_connections(self) -> int:
-        return sum(len(link.established) for link in self._links.values())
+        return len(self._list_connections())
 
     def connect_peer(self, peer: int) -> None:
         """Open a connection to `peer` before it is needed, if that is possible."""
@@ -117,12 +141,13 @@ class Transport:
         """Send `frame`, which is not empty, after all earlier frames to `peer`."""
         if self._is_suspended:
             return
+        self._unsent_bytes_bound += len(frame) + LENGTH_BYTES + TAG_BYTES
         link = self._links.get(peer) or self._ensure_link(peer)
         link.last_use_time = time.monotonic()
         self.counters.sent_frames += 1
         sender = link.established[0] if link.established else None
-        queued_bytes = link.queued_bytes + (sender.get_queued_bytes() if sender else 0)
-        if len(frame) > min(MAX_FRAME_BYTES, self.limits.queued_bytes_per_peer - queued_bytes):
+        free_bytes = self.limits.queued_bytes_per_peer - link.count_unsent_bytes()
+        if len(frame) > min(MAX_FRAME_BYTES, free_bytes):
             self._fail_link(link, f"a frame of {len(frame)} bytes exceeds the send queue's limit")
         elif sender and not sender.is_closing:
             sender.send_frame(frame)
@@ -130,6 +155,8 @@ class Transport:
             link.queue.append(frame)
             link.queued_bytes += len(frame)
             self._advance_link(link)
+        if self._unsent_bytes_bound > self.limits.total_queued_bytes:
+            self._fail_longest_queues()
 
     def disconnect_removed_peers(self) -> None:
         for peer in self._links.keys() & self.authenticator.get_membership().removed:
@@ -165,9 +192,13 @@ class Transport:
             self._abort_dial(link)
         if link.established and link.established[0].remote_link_id != connection.remote_link_id:
             self._abort_established(link)  # the remote side has lost them; it is not a failure
+            link.has_lost_frames = True
         link.established.append(connection)
         self._advance_link(link)
         self._schedule_eviction()
+        if link.has_lost_frames:
+            link.has_lost_frames = False
+            self._report_reconnection(link.peer)
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         self._links[connection.peer].last_use_time = time.monotonic()
@@ -202,8 +233,42 @@ class Transport:
         return self._links[peer]
 
     def _find_dialable_member(self, peer: int) -> Member | None:
-        member = self.authenticator.get_membership().members.get(peer)
-        return member if member is not None and member.accepts_inbound else None
+        membership = self.authenticator.get_membership()
+        member = membership.members.get(peer) or self._contacts.get(peer)
+        is_dialable = member is not None and member.accepts_inbound
+        return member if is_dialable and peer not in membership.removed else None
+
+    def _list_connections(self) -> list[Connection]:
+        return [connection for link in self._links.values() for connection in link.established]
+
+    async def _can_connect(self, peer: int) -> bool:
+        """Return whether a new TCP connection to `peer` succeeds. It is closed at once."""
+        if (member := self._find_dialable_member(peer)) is None:
+            return False
+        try:
+            async with asyncio.timeout(self.limits.connect_timeout_seconds):
+                (await connect_socket(member, self._source)).close()
+        except CONNECT_ERRORS:
+            return False
+        return True
+
+    def _replace_connections(self, connections: list[Connection], reason: str) -> None:
+        """The new link ids make the remote sides replace them too."""
+        log_warning("connections_replaced", count=len(connections), reason=reason)
+        for peer in {connection.peer for connection in connections}:
+            link = self._links[peer]
+            self._abort_established(link)
+            link.link_id, link.has_lost_frames = _generate_link_id(), True
+            self._start_dial(link)
+            self._advance_link(link)
+
+    def _fail_longest_queues(self) -> None:
+        """Compute the exact sum of the send queues, and bring it within its limit."""
+        links = sorted(self._links.values(), key=_Link.count_unsent_bytes)
+        self._unsent_bytes_bound = sum(link.count_unsent_bytes() for link in links)
+        while self._unsent_bytes_bound > (limit := self.limits.total_queued_bytes):
+            self._unsent_bytes_bound -= (link := links.pop()).count_unsent_bytes()
+            self._fail_link(link, f"it has the longest send queue, and all exceed {limit} bytes")
 
     def _advance_link(self, link: _Link) -> None:
         """Send the queue, or obtain a connection for it, or forget a link that has no use."""
@@ -223,7 +288,7 @@ class Transport:
     def _start_dial(self, link: _Link) -> None:
         if link.dial is None and (member := self._find_dialable_member(link.peer)) is not None:
             link.dial = Connection(self)
-            link.dial.dial_peer(member, link.link_id, self._source_addresses)
+            link.dial.dial_peer(member, link.link_id, self._source)
 
     def _answer_deferred(self, link: _Link) -> None:
         for connection in link.deferred:
