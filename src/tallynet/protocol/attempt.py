@@ -16,6 +16,7 @@ from tallynet.protocol.labels import LabelStore
 from tallynet.protocol.layout import Cell
 from tallynet.protocol.proposer import Proposer
 from tallynet.protocol.relay import Relay
+from tallynet.protocol.router import Router
 from tallynet.protocol.talliers import Talliers
 from tallynet.protocol.upload_bases import UploadBases
 from tallynet.protocol.uploader import Uploader
@@ -52,8 +53,9 @@ class Attempt:
         self.voter = Voter(context, epoch, cell, tallier.codec, self._uploader)
         self.holder = Holder(context, cell, store, cell_acceptor, tallier.runner.prepare_counting)
         self._carrier = Carrier(context, epoch, cell, talliers, self._disperser)
-        self.cell_leader = CellLeader(context, cell, store, cell_acceptor)
-        self._proposer = Proposer(context, tallier, self.fleet_acceptor, self.relay)
+        self._router = router = Router(context, epoch)
+        self.cell_leader = CellLeader(context, cell, store, cell_acceptor, router)
+        self._proposer = Proposer(context, tallier, self.fleet_acceptor, self.relay, router)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             messages.Hello: self.cell_leader.handle_hello,
             messages.AdmitRequest: self.cell_leader.handle_admit_request,
@@ -70,7 +72,9 @@ class Attempt:
             messages.CellAppend: self.holder.handle_append,
             messages.CellReply: self.cell_leader.handle_log_reply,
             messages.CellClosed: self.holder.handle_closed,
-            messages.CellReport: self._proposer.handle_report,
+            messages.CellReport: self._handle_cell_report,
+            messages.ForwardedDirective: router.handle_message,
+            messages.CellUnreachable: self._proposer.supervisor.handle_unreachable_cell,
             messages.Directive: self.cell_leader.handle_directive,
             messages.ProposerBlocked: self.cell_leader.handle_blocked_proposer,
             messages.ProgressReport: self._handle_progress_report,
@@ -103,6 +107,7 @@ class Attempt:
         self.holder.check_timeouts()
         self._carrier.check_timeouts()
         self.cell_leader.check_timeouts()
+        self._router.check_timeouts()
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
         if self._warm_up_time is not None and self._context.wait_until(self._warm_up_time):
@@ -126,7 +131,7 @@ class Attempt:
         leader = next(self.cell.iterate_leaders(epoch.height))
         peers = [leader, self._disperser.delegates.get(index, index)]
         if leader == index:
-            peers.append(next(epoch.layout.iterate_proposers(epoch.height)))
+            peers.append(next(self._router.iterate_candidates(1, self.cell.index)))
         if peers[1] == index:  # it disperses; of two peers that do, the lower index connects
             peers += [
                 holder
@@ -148,6 +153,12 @@ class Attempt:
         """The sender was asked to disperse a vote that it does not have."""
         self._uploader.handle_upload_request(sender, request)
         self.cell_leader.handle_upload_request(sender, request)
+
+    def _handle_cell_report(self, sender: int, report: messages.CellReport) -> None:
+        if self._router.is_complete(route := (sender, *report.route)):
+            self._proposer.handle_report(route, report)
+        else:
+            self._router.handle_message(sender, report)
 
     def _handle_progress_report(self, sender: int, report: messages.ProgressReport) -> None:
         self.progress_report = report

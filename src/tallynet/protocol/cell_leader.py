@@ -5,9 +5,8 @@ first candidate at warm-up, and lasts while no earlier candidate is reachable.
 """
 
 import math
-from collections.abc import Iterator
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.acceptors import DurableAcceptor
 from tallynet.protocol.carry import CarryTracker
 from tallynet.protocol.cell_log import Admissions, CellEntry, compute_coverage
@@ -33,18 +32,25 @@ from tallynet.protocol.messages import (
 )
 from tallynet.protocol.registry import compute_share
 from tallynet.protocol.role_requests import RoleRequests
+from tallynet.protocol.router import Router
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.vote_store import VoteStore
 
 
 class CellLeader:
     def __init__(
-        self, context: Context, cell: Cell, store: VoteStore, acceptor: DurableAcceptor
+        self,
+        context: Context,
+        cell: Cell,
+        store: VoteStore,
+        acceptor: DurableAcceptor,
+        router: Router,
     ) -> None:
         self._context = context
         self._epoch = epoch = store.epoch
         self._cell = cell
         self._store = store
+        self._router = router
         self._tracker = DispersalTracker(context, epoch.height, cell)
         self._carry = CarryTracker(context, epoch, cell, self._tracker)
         self._log = CellReplicator(context, epoch.height, cell, acceptor, self._handle_commit)
@@ -106,7 +112,7 @@ class CellLeader:
 
     def handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
         expiry = self._context.now + 1.5 * self._context.timing.max_retry_delay
-        self._blocked_proposers[sender] = expiry
+        self._blocked_proposers[message.proposer] = expiry
 
     def handle_directive(self, sender: int, directive: Directive) -> None:
         if directive.should_close and not self._should_close:
@@ -206,23 +212,18 @@ class CellLeader:
             coverage=compute_coverage(admissions) if is_closed else None,
             nonces={peer: nonce for peer, (nonce, _) in self._hellos.items()},
             uplinks=dict(self._uplinks),
+            blocked_proposers=self._find_blocked_proposers(unreachable),
         )
         is_changed, self._last_report = report != self._last_report, report
-        for rank, proposer in enumerate(self._select_proposers(unreachable)):
-            if self._retries.claim_send(rank, proposer) or is_changed:
-                context.send_message(proposer, report)
+        for rank, recipient in enumerate(self._router.select_report_recipients(report)):
+            if self._retries.claim_send(rank, recipient) or is_changed:
+                context.send_message(recipient, report)
 
-    def _select_proposers(self, unreachable: PeerSet) -> Iterator[int]:
-        """Yield the proposer and, if it finds no quorum where this peer sees one, its backups."""
+    def _find_blocked_proposers(self, unreachable: PeerSet) -> PeerSet:
+        """Return the proposers that find no quorum, if this peer sees one in its cell."""
         context, voter_count = self._context, len(self._cell.voters)
         quorum = compute_share(voter_count, context.settings.quorum_percent)
-        candidates, blocked = self._epoch.layout.iterate_proposers, set[int]()
-        while True:
-            others = (peer for peer in candidates(self._epoch.height) if peer not in blocked)
-            if (proposer := context.detector.select_peer(others)) is None:
-                return
-            yield proposer
-            is_blocked = context.now < self._blocked_proposers.get(proposer, -math.inf)
-            if not is_blocked or voter_count - len(unreachable) < quorum:
-                return
-            blocked.add(proposer)
+        if voter_count - len(unreachable) < quorum:
+            return NO_PEERS
+        expiries = self._blocked_proposers.items()
+        return PeerSet.from_indices(peer for peer, expiry in expiries if context.now < expiry)

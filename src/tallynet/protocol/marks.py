@@ -25,6 +25,7 @@ class Mark(enum.Enum):
     CELL_ENTRY_UNKNOWN = enum.auto()
     CELL_LOG_RESENT = enum.auto()
     CELL_CLOSED_ON_REQUEST = enum.auto()
+    CELL_MESSAGE_FORWARDED = enum.auto()
     PROPOSER_PREEMPTED = enum.auto()
     BALLOT_DEFERRED = enum.auto()
     DECISION_ADOPTED = enum.auto()

@@ -7,9 +7,9 @@ request until it has the result.
 import functools
 import operator
 from types import GenericAlias
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tallynet.consensus.messages import Ballot, Natural, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
@@ -24,6 +24,8 @@ from tallynet.protocol.task_graph import Edge
 WIRE_VERSION = 1
 
 Nonces = dict[PeerIndex, Natural]  # by peer
+# The peers that a message between a cell leader and the proposer has passed, the latest first.
+Route = Annotated[tuple[PeerIndex, ...], Meta(max_length=20)]
 Placements = dict[Natural, PeerIndex]  # the holder for each fragment index
 
 
@@ -211,6 +213,8 @@ class CellReport(AttemptMessage, tag=23):
     coverage: Natural | None  # of the closed set, once there is one
     nonces: Nonces
     uplinks: Uplinks
+    blocked_proposers: PeerSet = NO_PEERS  # they find no quorum, although this cell sees one
+    route: Route = ()  # without the sender
 
 
 class Directive(AttemptMessage, tag=24):
@@ -233,7 +237,29 @@ class ChangeRequest(AttemptMessage, tag=27):
 
 
 class ProposerBlocked(AttemptMessage, tag=33):
-    """The answer to a `CellReport` while the sender's ballots find no quorum."""
+    """The answer to a `CellReport` while the proposer's ballots find no quorum."""
+
+    proposer: PeerIndex
+
+
+class CellUnreachable(AttemptMessage, tag=35):
+    """The answer to a `ForwardedDirective` for a cell of which no voter is reachable."""
+
+    cell_index: Natural
+
+
+class ForwardedDirective(AttemptMessage, tag=36):
+    cell_index: Natural
+    route: Route  # without the sender
+    directive: Directive
+
+
+Answer = Directive | Welcome | ProposerBlocked | CellUnreachable
+
+
+class ForwardedAnswer(Message, tag=37):
+    route: Annotated[Route, Meta(min_length=1)]  # still to be passed
+    answer: Answer
 
 
 class ClosedSetLost(AttemptMessage, tag=30):

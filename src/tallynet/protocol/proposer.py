@@ -23,11 +23,13 @@ from tallynet.protocol.messages import (
     Nonces,
     ProposerBlocked,
     RelayReply,
+    Route,
     Welcome,
 )
 from tallynet.protocol.rebalance import plan_rebalance
 from tallynet.protocol.relay import Relay
 from tallynet.protocol.role_requests import RoleRequests
+from tallynet.protocol.router import Router, send_answer
 from tallynet.protocol.serialization import decode_value, encode_value
 from tallynet.protocol.supervisor import Supervisor
 from tallynet.protocol.talliers import Tallier
@@ -40,9 +42,14 @@ RECOVERY_GROWTH_PERCENT = 2
 
 class Proposer:
     def __init__(
-        self, context: Context, tallier: Tallier, acceptor: FleetAcceptor, relay: Relay
+        self,
+        context: Context,
+        tallier: Tallier,
+        acceptor: FleetAcceptor,
+        relay: Relay,
+        router: Router,
     ) -> None:
-        self.supervisor = Supervisor(context, tallier)
+        self.supervisor = Supervisor(context, tallier, router)
         self._context = context
         self._epoch = tallier.epoch
         self._acceptor = acceptor
@@ -55,9 +62,9 @@ class Proposer:
         self._is_poll_complete = False
         self._is_blocked = False
         self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
-        # Processes by (peer, nonce), each with the cell leader that reported it.
-        self._unpolled: dict[tuple[int, int], int] = {}
-        self._polled: dict[tuple[int, int], int] = {}  # reported before the current ballot began
+        # Processes by (peer, nonce), each with the route to the cell leader that reported it.
+        self._unpolled: dict[tuple[int, int], Route] = {}
+        self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
         self._welcomed: Nonces = {}
         # Since when polls have found a quorum, of about this size, while there was cause to end
         # the attempt without a result.
@@ -74,18 +81,19 @@ class Proposer:
         if first == self._context.index and self._leader is None:
             self._start_ballot()
 
-    def handle_report(self, sender: int, report: CellReport) -> None:
-        self.supervisor.handle_report(sender, report)
+    def handle_report(self, route: Route, report: CellReport) -> None:
+        context = self._context
+        self.supervisor.handle_report(route, report)
         known = {p: n for p, n in report.nonces.items() if self._welcomed.get(p) == n}
-        self._send_welcome(sender, known)
+        self._send_welcome(route, known)
         for process in report.nonces.items():
             if process[0] not in known and process not in self._polled:
-                self._unpolled[process] = sender
+                self._unpolled[process] = route
         if self._is_blocked:
-            self._context.send_message(sender, ProposerBlocked(self._epoch.height))
+            send_answer(context, route, ProposerBlocked(self._epoch.height, context.index))
         self._take_role()
         if report.is_voting and not report.is_waiting:
-            self._context.schedule_check(self._context.now)
+            context.schedule_check(context.now)
 
     def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
         self._changes.add_changes(request.joins, request.removals)
@@ -172,19 +180,19 @@ class Proposer:
 
     def _welcome_processes(self, promised: PeerSet) -> None:
         """A process is welcomed with its own promise, which tells whether it is wiped."""
-        nonces_by_leader: dict[int, Nonces] = defaultdict(dict)
+        nonces_by_route: dict[Route, Nonces] = defaultdict(dict)
         for peer, nonce in list(self._polled):
             if self._is_poll_complete or peer in promised:
-                cell_leader = self._polled.pop((peer, nonce))
-                nonces_by_leader[cell_leader][peer] = self._welcomed[peer] = nonce
-        for cell_leader, nonces in nonces_by_leader.items():
-            self._send_welcome(cell_leader, nonces)
+                route = self._polled.pop((peer, nonce))
+                nonces_by_route[route][peer] = self._welcomed[peer] = nonce
+        for route, nonces in nonces_by_route.items():
+            self._send_welcome(route, nonces)
 
-    def _send_welcome(self, cell_leader: int, nonces: Nonces) -> None:
+    def _send_welcome(self, route: Route, nonces: Nonces) -> None:
         if nonces:
             height = self._epoch.height
             welcome = Welcome(height, height, nonces, self._is_renewing)
-            self._context.send_message(cell_leader, welcome)
+            send_answer(self._context, route, welcome)
 
     def _propose_decision(self, leader: Leader) -> None:
         epoch, labels = self._epoch, b""

@@ -10,23 +10,32 @@ from tallynet.protocol.context import Context, Retries
 from tallynet.protocol.decision import Final, Uplinks
 from tallynet.protocol.interface import Progress
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import CellReport, ClosedSetLost, Directive, VoteLost
+from tallynet.protocol.messages import (
+    CellReport,
+    CellUnreachable,
+    ClosedSetLost,
+    Directive,
+    Route,
+    VoteLost,
+)
+from tallynet.protocol.router import Router, send_answer
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.talliers import Tallier
 from tallynet.tally.vector import compute_vector_digest
 
 
 class Supervisor:
-    def __init__(self, context: Context, tallier: Tallier) -> None:
+    def __init__(self, context: Context, tallier: Tallier, router: Router) -> None:
         self.admitted = NO_PEERS
         self.uplinks: Uplinks = {}
         self._context = context
         self._epoch = tallier.epoch
         self._cells = tallier.epoch.layout.cells
         self._tallier = tallier
+        self._router = router
         self._retries = Retries(context)
         self._reports: dict[int, CellReport] = {}  # the latest, by cell
-        self._reporters: dict[int, int] = {}  # by cell: the last leader that could commit
+        self._routes: dict[int, Route] = {}  # by cell: to the last leader that could commit
         self._coverages: dict[int, int] = {}  # by closed cell
         self._leaderless_cells: set[int] = set()
         self._should_close = False
@@ -58,7 +67,7 @@ class Supervisor:
             NO_PEERS,
         )
 
-    def handle_report(self, sender: int, report: CellReport) -> None:
+    def handle_report(self, route: Route, report: CellReport) -> None:
         context, index = self._context, report.cell_index
         if index >= len(self._cells) or not report.admitted <= self._cells[index].voters:
             raise RemoteProtocolError(f"the report does not fit cell {index}")
@@ -67,14 +76,20 @@ class Supervisor:
             self._arrival_time = context.now
         self.admitted |= report.admitted  # committed, so it holds whichever leader reports it
         self.uplinks = self.uplinks | report.uplinks
+        self._leaderless_cells.discard(index)
         if not report.is_blocked:
-            self._reporters[index] = sender
+            self._routes[index] = route
         if report.is_voting:
             self._voting_time = min(self._voting_time, context.now)
         if report.coverage is not None:
             self._coverages[index] = report.coverage
             if len(self._coverages) == len(self._cells):
                 self._closed_time = min(self._closed_time, context.now)
+
+    def handle_unreachable_cell(self, sender: int, message: CellUnreachable) -> None:
+        if message.cell_index >= len(self._cells):
+            raise RemoteProtocolError(f"cell_index is {message.cell_index}; there are fewer cells")
+        self._leaderless_cells.add(message.cell_index)
 
     def handle_lost_vote(self, sender: int, message: VoteLost) -> None:
         reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
@@ -158,19 +173,17 @@ class Supervisor:
         if is_news:
             self._progress, self._progress_time = progress, context.now
         for cell in self._cells:
-            leader = context.detector.select_peer(cell.iterate_leaders(height))
-            if leader is None:
+            if (recipient := self._router.select_directive_recipient(cell.index)) is None:
                 self._leaderless_cells.add(cell.index)
                 continue
-            self._leaderless_cells.discard(cell.index)
             is_needed = is_delayed or (self._should_close and cell.index not in self._coverages)
             key = (cell.index, self._should_close)
-            if is_needed and (self._retries.claim_send(key, leader) or is_news):
+            if is_needed and (self._retries.claim_send(key, recipient) or is_news):
                 directive = Directive(height, self._should_close, progress)
-                context.send_message(leader, directive)
-                # The cell's voters may follow a backup, if they do not reach `leader`.
-                if (reporter := self._reporters.get(cell.index, leader)) != leader:
-                    context.send_message(reporter, directive)
+                self._router.send_directive(recipient, cell.index, directive)
+                # The cell's voters may follow a backup, if they do not reach the first candidate.
+                if (route := self._routes.get(cell.index, (recipient,))) != (recipient,):
+                    send_answer(context, route, directive)
 
     def _describe_progress(self) -> Progress:
         registry, unreachable = self._epoch.registry, self.unreachable
