@@ -215,8 +215,14 @@ def test_slower_device_delays_the_labels(changes):
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_survivors_get_verified_labels_after_a_loss(is_silent):
     _, report = run_fleet(round_count=1, loss_percent=30, is_loss_silent=is_silent)
-    assert report.lost_count == 18
+    assert report.absent_count == 18
     assert report.participant_count >= 36
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_peers_that_slept_through_a_round_vote_in_the_next(is_silent):
+    reports = run_fleet(round_count=3, churn_percent=5, is_loss_silent=is_silent)
+    assert [(report.participant_count, report.absent_count) for report in reports] == [(57, 3)] * 3
 
 
 @pytest.mark.parametrize("peer_count", [1, 5])
@@ -229,7 +235,14 @@ def test_command_labels_every_round_as_simulated(peer_count):
 
 @pytest.mark.parametrize(
     "arguments",
-    ["", "--peers 0", "--peers 5 --lose 41", "--peers 5 --rounds 0", "--peers 5 --cpu-scale nan"],
+    [
+        "",
+        "--peers 0",
+        "--peers 5 --lose 41",
+        "--peers 5 --rounds 0",
+        "--peers 5 --cpu-scale nan",
+        "--peers 5 --churn 20 --lose 30",
+    ],
 )
 def test_command_refuses_invalid_options(arguments):
     assert CliRunner().invoke(main, ["simulate-fleet", *arguments.split()]).exit_code == 2

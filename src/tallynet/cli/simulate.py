@@ -28,6 +28,8 @@ def simulate(first_seed: int, seed_count: int, process_count: int, trace: bool) 
     """Run the protocol under simulated faults, and check its promises and invariants.
 
     A seed determines a whole run. The exit status is 1 if any seed fails.
+
+    To size a fleet (round time, bytes and connections), run `tallynet simulate-fleet`.
     """
     if trace and seed_count > 1:
         raise click.UsageError(f"--trace needs a single seed; --count is {seed_count}")

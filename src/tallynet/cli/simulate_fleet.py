@@ -15,6 +15,7 @@ from tallynet.tally.vector import Vector
 
 MAX_PEER_COUNT = 100_000
 MAX_ROUND_COUNT = 7
+MAX_ABSENT_PERCENT = 100 - MINIMUM_QUORUM_PERCENT
 _PROBE_AUTHOR_COUNT = 200  # one period of the corpus's language assignment
 
 
@@ -74,9 +75,17 @@ def _reject_nan(context: click.Context, parameter: click.Parameter, value: float
     help="The number of rounds without a loss. The first has no previous labels to compress with.",
 )
 @click.option(
+    "--churn",
+    "churn_percent",
+    type=click.FloatRange(0, MAX_ABSENT_PERCENT),
+    callback=_reject_nan,
+    default=FleetModel.churn_percent,
+    help="The percentage of the peers that sleeps through each round; other peers each time.",
+)
+@click.option(
     "--lose",
     "loss_percent",
-    type=click.IntRange(0, 100 - MINIMUM_QUORUM_PERCENT),
+    type=click.IntRange(0, MAX_ABSENT_PERCENT),
     default=0,
     help="Add a round in which this percentage of the peers is lost.",
 )
@@ -87,7 +96,9 @@ def _reject_nan(context: click.Context, parameter: click.Parameter, value: float
     default=FleetModel.loss_acknowledged_percent,
     help="The loss happens once this percentage of the votes is acknowledged.",
 )
-@click.option("--silent", is_flag=True, help="Lost peers do not reset their connections.")
+@click.option(
+    "--silent", is_flag=True, help="Lost and sleeping peers do not reset their connections."
+)
 @click.option(
     "--fsync-ms",
     "sync_ms",
@@ -117,6 +128,7 @@ def simulate_fleet_command(
     probe_count: int,
     links: tuple[tuple[int, int, int, int], ...],
     round_count: int,
+    churn_percent: float,
     loss_percent: int,
     loss_acknowledged_percent: int,
     silent: bool,
@@ -132,6 +144,11 @@ def simulate_fleet_command(
     """
     if not (round_count or loss_percent):
         raise click.UsageError("--rounds 0 needs --lose; otherwise no round would run")
+    if churn_percent + loss_percent > MAX_ABSENT_PERCENT:
+        raise click.UsageError(
+            f"--churn and --lose add up to {churn_percent + loss_percent:g};"
+            f" above {MAX_ABSENT_PERCENT}, no quorum remains"
+        )
     model = FleetModel(
         peer_count=peer_count,
         settings=Settings(probe_count=probe_count, class_count=CLASS_COUNT),
@@ -141,6 +158,7 @@ def simulate_fleet_command(
         vote_pool_size=vote_pool_size,
         sync_seconds=sync_ms / 1000,
         cpu_scale=cpu_scale,
+        churn_percent=churn_percent,
         loss_percent=loss_percent,
         loss_acknowledged_percent=loss_acknowledged_percent,
         is_loss_silent=silent,

@@ -71,6 +71,11 @@ class Device:
         self._add_event(self._poll_requests)
         return self._client_round
 
+    def resume(self) -> None:
+        """Wake up after `transport.stop`, with the same process and no connections."""
+        self.transport.resume()
+        self._run_step()
+
     def receive_frame(self, sender: int, messages: list[Message]) -> None:
         self._add_event(self._handle_frame, sender, messages)
 
@@ -98,9 +103,9 @@ class Device:
             self._run_step()
 
     def _run_step(self) -> None:
-        events, self._events = self._events, []
-        if not self.transport.is_running:
+        if not (self._events and self.transport.is_running):
             return
+        events, self._events = self._events, []
         meter, now = self._environment.meter, self._scheduler.now
         meter.peer, start_time = self.index, meter.read_time()
         for handler, arguments in events:

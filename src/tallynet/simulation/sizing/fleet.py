@@ -63,7 +63,7 @@ class _Fleet:
         self._random = random = Random(model.seed)
         self._scheduler = BucketScheduler()
         self._wire = Wire(self._scheduler, model.is_loss_silent)
-        self._acknowledged_count = 0
+        self._acknowledged_count = self._voter_count = 0
         self._victims: list[Device] = []  # still to be lost in this round
         links = assign_links(model, random)
         members = tuple(build_member(index, link.uplink_kbps) for index, link in enumerate(links))
@@ -81,15 +81,17 @@ class _Fleet:
         pool_size = min(self._model.vote_pool_size, self._model.peer_count)
         vectors = [self._generate_vote(round_number, index) for index in range(pool_size)]
         votes = [Vote(vector, compute_vector_digest(vector)) for vector in vectors]
-        self._victims = self._random.sample(self._devices, lost_count)
-        self._acknowledged_count, start_time = 0, self._scheduler.now
         self._wire.traffic.clear()
         for device in self._devices:
             device.cpu_seconds = 0.0
             device.transport.reset_counters()
+        voters = self._apply_churn(round_number)
+        self._victims = self._random.sample(voters, lost_count)
+        self._acknowledged_count, self._voter_count = 0, len(voters)
+        start_time = self._scheduler.now
         clients = {
             device: device.submit_vote(round_number, votes[device.index % pool_size])
-            for device in self._devices
+            for device in voters
         }
         self._wait_for_devices(lambda d: clients[d].labels is not None, f"round {round_number}")
 
@@ -99,10 +101,24 @@ class _Fleet:
         check_round({d.index: client for d, client in clients.items()}, record.participants)
         return build_report(record, survivors, self._wire.traffic, start_time)
 
+    def _apply_churn(self, round_number: int) -> list[Device]:
+        """Exchange the sleeping devices, and return the others once they have caught up."""
+        if count := int(self._model.peer_count * self._model.churn_percent / 100):
+            sleepers = set(self._random.sample(self._devices, count))
+            for device in self._devices:
+                if device in sleepers and device.transport.is_running:
+                    device.transport.stop()
+                elif device not in sleepers and not device.transport.is_running:
+                    device.resume()
+            self._wait_for_devices(
+                lambda device: device.peer.last_final_round == round_number - 1, "the catch-up"
+            )
+        return [device for device in self._devices if device.transport.is_running]
+
     def _count_vote(self) -> None:
         self._acknowledged_count += 1
-        model = self._model
-        if 100 * self._acknowledged_count >= model.loss_acknowledged_percent * model.peer_count:
+        percent = self._model.loss_acknowledged_percent
+        if 100 * self._acknowledged_count >= percent * self._voter_count:
             while self._victims:
                 self._victims.pop().transport.stop()
 

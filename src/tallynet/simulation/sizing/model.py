@@ -38,6 +38,8 @@ class FleetModel:
     sync_seconds: float = 0.005
     # Multiplies every CPU time. With 0, the seed determines the whole run.
     cpu_scale: float = 1.0
+    # The share of the peers that sleeps through each round. Every round draws other peers.
+    churn_percent: float = 0.0
     # If positive, one more round follows, in which this share of the peers is lost.
     loss_percent: int = 0
     loss_acknowledged_percent: int = 50  # the share of acknowledged votes that triggers the loss

@@ -30,7 +30,7 @@ class RoundReport:
     """Times are in seconds from the submit, and bytes are IP bytes."""
 
     round_number: int
-    lost_count: int
+    absent_count: int  # asleep or lost
     participant_count: int
     abort_reasons: list[str]
     labels_seconds: Distribution
@@ -86,7 +86,7 @@ def format_report(report: RoundReport) -> str:
     )
     lines = [
         f"Round {report.round_number} (simulated): {report.participant_count} participants,"
-        f" {report.lost_count} peers lost, {len(report.abort_reasons)} aborts; labels verified",
+        f" {report.absent_count} peers absent, {len(report.abort_reasons)} aborts; labels verified",
         *(f"  abort: {reason}" for reason in report.abort_reasons),
         f"  {'per peer':28}" + "".join(f"{name:>10}" for name in ("mean", "p50", "p99", "worst")),
     ]

@@ -77,6 +77,13 @@ class Transport:
                 delay = self.link.delay + remote.link.delay
                 self._scheduler.call_later(delay, remote._fail_connection, self._index)
 
+    def resume(self) -> None:
+        """Undo `stop`. Both ends of each earlier connection find that it has failed."""
+        self.is_running = True
+        for peer in [*self._use_times, *self._queues]:
+            self._fail_connection(peer)
+            self._wire.transports[peer]._expire_connection(self._index)
+
     def connect_peer(self, peer: int, time: float) -> None:
         """Start a handshake at `time`, unless there is a connection or a handshake."""
         if peer in self._use_times or peer in self._queues:
