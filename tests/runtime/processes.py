@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import re
+import socket
 import subprocess
 import sys
 import threading
@@ -48,6 +49,14 @@ def generate_vote(seed: int) -> bytes:
     return np.random.default_rng(seed).integers(-1, CLASS_COUNT, PROBE_COUNT, "<i4").tobytes()
 
 
+def format_request(method: str, target: str, body_length: int = 0) -> bytes:
+    """Return the request line and the headers, for a test that writes to the socket itself."""
+    return (
+        f"{method} {target} HTTP/1.1\r\nHost: localhost\r\n"
+        f"Authorization: Bearer secret-token\r\nContent-Length: {body_length}\r\n\r\n"
+    ).encode()
+
+
 def check_against_openapi(method: str, target: str, media_type: str, reply: Reply) -> None:
     for template, operations in OPENAPI_DOCUMENT["paths"].items():
         pattern = re.sub(r"{\w+}", "[^/]+", template)
@@ -82,6 +91,9 @@ class PeerProcess:
         if self.process is not None:
             self.process.kill()
             self.wait_for_exit()
+
+    def open_socket(self) -> socket.socket:
+        return socket.create_connection(("127.0.0.1", self.config.api_port), HANG_TIMEOUT_SECONDS)
 
     def send_request(self, method: str, target: str, body=None, **headers: str) -> Reply:
         headers = {"Authorization": f"Bearer {self.config.api_token}", **headers}

@@ -3,6 +3,7 @@
 import hashlib
 import io
 import re
+import signal
 
 import msgspec
 import numpy as np
@@ -12,14 +13,16 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.signatures import sign_change
+from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tallynet.runtime.api.routes import Routes
-from tallynet.runtime.api.server import MAX_BODY_BYTES
+from tallynet.runtime.api.server import MAX_HEADER_BYTES
 from tests.runtime.processes import (
     CLASS_COUNT,
     OPENAPI_DOCUMENT,
     PROBE_COUNT,
     WAIT,
     create_peers,
+    format_request,
     generate_vote,
     run_round,
     start_peers,
@@ -30,6 +33,13 @@ from tests.runtime.support import create_network
 OPERATIONS = [
     (method.upper(), path) for path, item in OPENAPI_DOCUMENT["paths"].items() for method in item
 ]
+PRINT_REQUEST_COUNT_ON_SIGNAL = """
+import asyncio, signal, sys
+def print_request_count(*_):
+    count = sum(task.get_coro().__name__ == "run_asgi" for task in asyncio.all_tasks())
+    sys.stderr.write(f"requests={count}\\n")
+signal.signal(signal.SIGUSR1, print_request_count)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -213,3 +223,39 @@ def test_signed_removal_takes_effect(prepare_network):
         return peers[0].get_status()["registered_count"] == 3
 
     wait_until(is_removed_after_next_round)
+
+
+def test_oversized_headers_are_refused(peer):
+    with peer.open_socket() as client:
+        client.sendall(b"GET /v1/status HTTP/1.1\r\nPadding: " + b"x" * MAX_HEADER_BYTES)
+        assert client.makefile("rb").readline().split()[1] == b"400"
+
+
+def test_vote_that_arrives_in_chunks_is_reassembled(peer):
+    vote = generate_vote(0)
+    chunks = (vote[offset : offset + 7] for offset in range(0, len(vote), 7))
+    assert peer.put_vote(1, chunks).parse_json()["digest"] == hashlib.sha256(vote).hexdigest()
+
+
+def test_disconnected_clients_leave_no_request_behind(prepare_network):
+    _, [peer] = prepare_network(1)
+    peer.start(PRINT_REQUEST_COUNT_ON_SIGNAL)
+    peer.wait_for_state()
+    long_poll = format_request("GET", "/v1/rounds/1/labels?timeout=3600")
+    incomplete_vote = format_request("PUT", "/v1/rounds/1/vote", 4 * PROBE_COUNT) + bytes(8)
+
+    def has_request_count(expected_count):
+        peer.log_lines.clear()
+        peer.process.send_signal(signal.SIGUSR1)
+        wait_until(lambda: peer.has_logged("requests="))
+        return peer.has_logged(f"requests={expected_count}\n")
+
+    with peer.open_socket() as first, peer.open_socket() as second:
+        first.sendall(long_poll)
+        second.sendall(incomplete_vote)
+        wait_until(lambda: has_request_count(2))
+    wait_until(lambda: has_request_count(0))
+    with peer.open_socket() as client:  # the answers to pipelined requests have no receiver
+        client.sendall(long_poll * 3)
+    run_round([peer], 1)
+    wait_until(lambda: has_request_count(0))

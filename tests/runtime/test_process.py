@@ -19,6 +19,7 @@ from tests.runtime import support
 from tests.runtime.processes import (
     WAIT,
     PeerProcess,
+    format_request,
     generate_vote,
     run_round,
     start_peers,
@@ -32,11 +33,8 @@ def test_signal_stops_the_peer_cleanly(prepare_network, signal_number):
     top_entries = set(peer.path.iterdir())
     start_peers([peer])
     labels = run_round([peer], 1)
-    with socket.create_connection(("127.0.0.1", peer.config.api_port)) as long_poll:
-        long_poll.sendall(
-            b"GET /v1/rounds/2?timeout=3600 HTTP/1.1\r\n"
-            b"Host: localhost\r\nAuthorization: Bearer secret-token\r\n\r\n"
-        )
+    with peer.open_socket() as long_poll:
+        long_poll.sendall(format_request("GET", "/v1/rounds/2?timeout=3600"))
         peer.get_status()
         peer.process.send_signal(signal_number)
         assert peer.wait_for_exit() == 0
@@ -158,5 +156,6 @@ def test_outbound_only_peer_votes(prepare_network):
 def test_peer_imports_no_heavy_package():
     code = "import sys, tallynet.runtime.service; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
-    heavy = {"scipy", "rich", "prometheus_client", "tallynet.learning", "tallynet.simulation"}
+    heavy = {"aiohttp", "prometheus_client", "rich", "scipy"}
+    heavy |= {"tallynet.learning", "tallynet.simulation"}
     assert not modules & heavy

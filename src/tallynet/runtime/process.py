@@ -9,8 +9,6 @@ _IMPORT_ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
     "VECLIB_MAXIMUM_THREADS": "1",
-    # aiohttp would load the system's certificate authorities, although a peer uses no TLS.
-    "SSL_CERT_FILE": os.devnull,
 }
 
 

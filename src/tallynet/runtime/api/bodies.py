@@ -10,6 +10,7 @@ from tallynet.protocol.interface import Status
 JSON_TYPE = "application/json"
 BINARY_TYPE = "application/octet-stream"
 MESSAGEPACK_TYPE = "application/msgpack"
+PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
 
 class PeerStatus(Status, frozen=True):

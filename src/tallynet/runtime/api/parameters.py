@@ -1,8 +1,8 @@
-"""Validation of path and query parameters, and the exception for an error response."""
+"""Validation of path and query parameters."""
 
 import re
 
-from aiohttp import web
+from tallynet.runtime.api.exchange import ApiError, Request
 
 MAX_TIMEOUT_SECONDS = 7 * 86_400
 MAX_NUMBER = 10**18 - 1  # rounds and heights are signed 64-bit integers on disk
@@ -11,26 +11,17 @@ _INTEGER = re.compile(r"[0-9]{1,18}")
 _QUOTED_LENGTH = 40
 
 
-class ApiError(Exception):
-    """Becomes the response `{"error": {"code": code, "message": message}}`."""
-
-    def __init__(self, status: int, code: str, message: str) -> None:
-        super().__init__(message)
-        self.status = status
-        self.code = code
+def parse_path_number(request: Request, name: str) -> int:
+    return _parse_integer(name, request.path_parameters[name], 1, MAX_NUMBER)
 
 
-def parse_path_number(request: web.Request, name: str) -> int:
-    return _parse_integer(name, request.match_info[name], 1, MAX_NUMBER)
-
-
-def parse_row_range(request: web.Request, probe_count: int) -> tuple[int, int]:
+def parse_row_range(request: Request, probe_count: int) -> tuple[int, int]:
     start = _parse_integer("start", request.query.get("start") or "0", 0, probe_count)
     stop = _parse_integer("stop", request.query.get("stop") or str(probe_count), start, probe_count)
     return start, stop
 
 
-def parse_timeout(request: web.Request, default_seconds: float = 0.0) -> float:
+def parse_timeout(request: Request, default_seconds: float = 0.0) -> float:
     if not (text := request.query.get("timeout")):
         return default_seconds
     try:

@@ -7,8 +7,6 @@ from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
-from aiohttp import web
-from aiohttp.http import HttpProcessingError
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
@@ -16,21 +14,18 @@ from tallynet.protocol.signatures import verify_change
 from tallynet.protocol.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
-    JSON_TYPE,
     MESSAGEPACK_TYPE,
+    PROMETHEUS_TYPE,
     Acknowledgement,
     MembershipRequest,
     PeerStatus,
     Pending,
 )
+from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.npz import encode_npz
 from tallynet.runtime.api.openapi import build_openapi_document
-from tallynet.runtime.api.parameters import (
-    ApiError,
-    parse_path_number,
-    parse_row_range,
-    parse_timeout,
-)
+from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
+from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import (
@@ -55,32 +50,27 @@ _VOTE_CONFLICTS = {
 _Result = TypeVar("_Result")
 
 
-def build_json_response(document: object, status: int = 200) -> web.Response:
-    body = msgspec.json.encode(document)
-    return web.Response(body=body, status=status, content_type=JSON_TYPE)
-
-
 class Routes:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
         self._settings = driver.directory.genesis.settings
 
-    def list_routes(self) -> list[web.RouteDef]:
+    def list_routes(self) -> list[Route]:
         return [
-            web.get("/v1/status", self.get_status),
-            web.put("/v1/rounds/{round}/vote", self.put_vote),
-            web.get("/v1/rounds/{round}", self.get_record),
-            web.get("/v1/rounds/{round}/labels", self.get_labels),
-            web.get("/v1/rounds/{round}/tally", self.get_tally),
-            web.get("/v1/decisions/{height}", self.get_decision),
-            web.get("/v1/genesis", self.get_genesis),
-            web.post("/v1/membership", self.post_membership),
-            web.get("/v1/openapi.json", self.get_openapi),
-            web.get("/metrics", self.get_metrics),
+            Route("GET", "/v1/status", self.get_status),
+            Route("PUT", "/v1/rounds/{round}/vote", self.put_vote),
+            Route("GET", "/v1/rounds/{round}", self.get_record),
+            Route("GET", "/v1/rounds/{round}/labels", self.get_labels),
+            Route("GET", "/v1/rounds/{round}/tally", self.get_tally),
+            Route("GET", "/v1/decisions/{height}", self.get_decision),
+            Route("GET", "/v1/genesis", self.get_genesis),
+            Route("POST", "/v1/membership", self.post_membership),
+            Route("GET", "/v1/openapi.json", self.get_openapi),
+            Route("GET", "/metrics", self.get_metrics),
         ]
 
-    async def get_status(self, _: web.Request) -> web.Response:
+    async def get_status(self, _: Request) -> Response:
         return build_json_response(
             PeerStatus(
                 **msgspec.structs.asdict(self._peer.get_status()),
@@ -92,10 +82,10 @@ class Routes:
             )
         )
 
-    async def put_vote(self, request: web.Request) -> web.Response:
+    async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        vote = self._parse_vote(await _read_body(request))
+        vote = self._parse_vote(await request.read_body())
         is_pending = False
 
         def submit_vote() -> VoteResult | None:
@@ -118,14 +108,14 @@ class Routes:
             Acknowledgement(round_number, result.attempt, index, vote.digest.hex())
         )
 
-    async def get_record(self, request: web.Request) -> web.Response:
+    async def get_record(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         await self._wait_until_final(round_number, parse_timeout(request))
         if (record := self._peer.get_record(round_number)) is None:
             raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
         return build_json_response(record)
 
-    async def get_labels(self, request: web.Request) -> web.Response:
+    async def get_labels(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         labels = await self._fetch_final_result(
             round_number,
@@ -135,9 +125,9 @@ class Routes:
         if labels is None:
             message = f"the labels of round {round_number} are being fetched from other peers"
             raise ApiError(503, "catching_up", message)
-        return web.Response(body=serialize_vector(labels), content_type=BINARY_TYPE)
+        return Response(serialize_vector(labels), BINARY_TYPE)
 
-    async def get_tally(self, request: web.Request) -> web.Response:
+    async def get_tally(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         start, stop = parse_row_range(request, self._settings.probe_count)
 
@@ -155,26 +145,26 @@ class Routes:
             message = f"too few peers have answered to compute the tally of round {round_number}"
             raise ApiError(503, "unavailable", message)
         body = await asyncio.to_thread(encode_npz, self._settings.class_count, *tallies)
-        return web.Response(body=body, content_type=BINARY_TYPE)
+        return Response(body, BINARY_TYPE)
 
-    async def get_decision(self, request: web.Request) -> web.Response:
+    async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")
         decision = await self._poll_result(
             lambda: self._peer.read_decision(height), parse_timeout(request)
         )
         if decision is not None:
-            return web.Response(body=decision, content_type=MESSAGEPACK_TYPE)
+            return Response(decision, MESSAGEPACK_TYPE)
         if not self._peer.is_ready:
             raise _build_catching_up_error()
         raise ApiError(404, "not_decided", f"this peer knows no decision at height {height}")
 
-    async def get_genesis(self, _: web.Request) -> web.Response:
+    async def get_genesis(self, _: Request) -> Response:
         body = msgspec.msgpack.encode(self._driver.directory.genesis)
-        return web.Response(body=body, content_type=MESSAGEPACK_TYPE)
+        return Response(body, MESSAGEPACK_TYPE)
 
-    async def post_membership(self, request: web.Request) -> web.Response:
+    async def post_membership(self, request: Request) -> Response:
         try:
-            body = msgspec.json.decode(await _read_body(request), type=MembershipRequest)
+            body = msgspec.json.decode(await request.read_body(), type=MembershipRequest)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ApiError(400, "invalid_body", str(error)) from error
         await asyncio.to_thread(self._verify_removals, body.removals)
@@ -184,15 +174,14 @@ class Routes:
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
 
-    async def get_openapi(self, _: web.Request) -> web.Response:
+    async def get_openapi(self, _: Request) -> Response:
         return build_json_response(build_openapi_document())
 
-    async def get_metrics(self, _: web.Request) -> web.Response:
+    async def get_metrics(self, _: Request) -> Response:
         # Imported on first use, so that a peer that nobody scrapes starts sooner and is smaller.
         from tallynet.runtime.api.metrics import render_metrics
 
-        headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
-        return web.Response(body=render_metrics(self._driver), headers=headers)
+        return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
 
     def _parse_vote(self, body: bytes) -> Vote:
         try:
@@ -245,13 +234,6 @@ class Routes:
         while (result := read()) is None and (remaining := deadline - time.monotonic()) > 0:
             await self._driver.wait_for_progress(min(remaining, _POLL_INTERVAL_SECONDS))
         return result
-
-
-async def _read_body(request: web.Request) -> bytes:
-    try:
-        return await request.read()
-    except (web.RequestPayloadError, HttpProcessingError, OSError) as error:
-        raise ApiError(400, "invalid_body", "the body is incomplete or wrongly encoded") from error
 
 
 def _build_catching_up_error() -> ApiError:

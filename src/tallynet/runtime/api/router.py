@@ -1,0 +1,53 @@
+"""Checks the token of each request, and selects its handler."""
+
+import hmac
+import re
+from collections.abc import Awaitable, Callable, Iterable
+from typing import NamedTuple
+
+from tallynet.runtime.api.exchange import ApiError, Request, Response
+
+_QUOTED_PATH_LENGTH = 100
+
+
+class Route(NamedTuple):
+    method: str
+    path: str  # a segment `{name}` is a parameter
+    handler: Callable[[Request], Awaitable[Response]]
+
+
+class Router:
+    """Each path has one method."""
+
+    def __init__(self, routes: Iterable[Route], api_token: str) -> None:
+        self._expected_token = api_token.encode()
+        self._routes = [(_compile_path(route.path), route) for route in routes]
+
+    async def handle_request(self, request: Request) -> Response:
+        try:
+            self._check_token(request)
+            route, request.path_parameters = self._find_route(request)
+            return await route.handler(request)
+        except ApiError as error:
+            return error.build_response()
+
+    def _check_token(self, request: Request) -> None:
+        scheme, _, token = request.headers.get(b"authorization", b"").partition(b" ")
+        is_expected = hmac.compare_digest(token.strip(), self._expected_token)
+        if scheme.lower() != b"bearer" or not is_expected:
+            message = "expected the header 'Authorization: Bearer <api_token>' of this peer"
+            raise ApiError(401, "unauthorized", message, (("WWW-Authenticate", "Bearer"),))
+
+    def _find_route(self, request: Request) -> tuple[Route, dict[str, str]]:
+        for pattern, route in self._routes:
+            if match := pattern.fullmatch(request.path):
+                if request.method != route.method:
+                    message = f"the method is {request.method}; expected {route.method}"
+                    raise ApiError(405, "method_not_allowed", message, (("Allow", route.method),))
+                return route, match.groupdict()
+        message = f"there is no route {request.path[:_QUOTED_PATH_LENGTH]!r}"
+        raise ApiError(404, "unknown_route", message)
+
+
+def _compile_path(path: str) -> re.Pattern[str]:
+    return re.compile(re.sub(r"\\{(\w+)\\}", r"(?P<\1>[^/]+)", re.escape(path)))
