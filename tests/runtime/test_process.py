@@ -119,10 +119,11 @@ def test_peer_that_cannot_write_acknowledges_nothing_and_recovers(prepare_networ
     resource.prlimit(peer.process.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
     assert peer.put_vote(1, generate_vote(0), "?timeout=0.5").status == 202
     wait_until(lambda: peer.get_status()["storage_error"] and peer.has_logged("storage_unav"))
+    assert peer.get_status()["state"] == "catching_up"
     labels = run_round([other for other in peers if other is not peer], 1)
     resource.prlimit(peer.process.pid, resource.RLIMIT_FSIZE, limits)
     assert peer.get_resource(f"/v1/rounds/1/labels{WAIT}").body == labels
-    assert peer.get_status()["storage_error"] is None
+    assert {"state": "ready", "storage_error": None}.items() <= peer.get_status().items()
     assert peer.put_vote(2, generate_vote(0)).status == 200
 
 

@@ -1,6 +1,8 @@
 """The database returns what was committed, or reports damage."""
 
+import asyncio
 import contextlib
+import functools
 import random
 import sqlite3
 
@@ -30,9 +32,16 @@ def execute_statement(state_path, statement):
         connection.execute(statement)
 
 
+async def write_batch(storage, batch):
+    result = asyncio.get_running_loop().create_future()
+    storage.start_write(batch, result.set_result)
+    if error := await result:
+        raise error
+
+
 async def store_rows(state_path):
     with open_database(state_path) as storage:
-        await storage.write_batch(WriteBatch(ROWS, {}))
+        await write_batch(storage, WriteBatch(ROWS, {}))
 
 
 @run_async
@@ -49,7 +58,7 @@ async def test_storage_matches_a_dictionary_across_restarts(tmp_path):
                     for key in generator.sample(keys, 9)
                 }
                 truncations = {generator.choice(tables): generator.randrange(4)}
-                await storage.write_batch(WriteBatch(rows, truncations))
+                await write_batch(storage, WriteBatch(rows, truncations))
                 expected = {
                     key: value
                     for key, value in (expected | rows).items()
@@ -63,11 +72,25 @@ async def test_storage_matches_a_dictionary_across_restarts(tmp_path):
             assert storage.read_row(Key(Table.VOTE, 2**64)) is None
 
 
+@pytest.mark.parametrize("journal_mode", ["WAL", "DELETE"])
 @run_async
-async def test_commits_are_fsynced_to_a_write_ahead_log(tmp_path):
+async def test_commits_are_fsynced_to_a_write_ahead_log(tmp_path, journal_mode):
+    await store_rows(tmp_path)
+    execute_statement(tmp_path, f"PRAGMA journal_mode = {journal_mode}")
     with open_database(tmp_path) as storage:
         assert storage._writer.execute("PRAGMA journal_mode").fetchone() == (b"wal",)
         assert storage._writer.execute("PRAGMA synchronous").fetchone() == (2,)
+
+
+@run_async
+async def test_start_is_refused_if_a_reader_blocks_the_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite3, "connect", functools.partial(sqlite3.connect, timeout=0))
+    await store_rows(tmp_path)
+    with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as reader:
+        reader.executescript("BEGIN; SELECT count(*) FROM entries")
+        execute_statement(tmp_path, "PRAGMA user_version = 1")
+        with pytest.raises(StorageUnavailableError, match="another program"):
+            open_storage(tmp_path, OWNER)
 
 
 @run_async
@@ -75,7 +98,7 @@ async def test_truncation_bounds_the_disk_use(tmp_path):
     with open_database(tmp_path) as storage:
         for number in range(100):
             rows = {Key(Table.FRAGMENT, number): bytes(500_000)}
-            await storage.write_batch(WriteBatch(rows, {Table.FRAGMENT: number - 1}))
+            await write_batch(storage, WriteBatch(rows, {Table.FRAGMENT: number - 1}))
         assert sum(path.stat().st_size for path in tmp_path.iterdir()) < 8_000_000
 
 
@@ -87,10 +110,10 @@ async def test_batch_succeeds_on_retry_after_a_full_disk(tmp_path):
     with open_database(tmp_path) as storage:
         storage._writer.execute("PRAGMA max_page_count = 1").fetchall()
         with pytest.raises(StorageUnavailableError, match="full"):
-            await storage.write_batch(batch)
+            await write_batch(storage, batch)
         assert storage.read_row(key) is None
         storage._writer.execute("PRAGMA max_page_count = 100000").fetchall()
-        await storage.write_batch(batch)
+        await write_batch(storage, batch)
     with open_database(tmp_path) as storage:
         assert storage.read_row(key) == batch.rows[key]
 
@@ -132,10 +155,11 @@ async def test_damaged_file_is_detected_or_harmless(tmp_path):
         path.write_bytes(variant)
         with contextlib.suppress(DatabaseDamagedError), open_database(tmp_path) as storage:
             assert {key: storage.read_row(key) for key in ROWS} == ROWS
-            await storage.write_batch(WriteBatch({Key(Table.VOTE, 1): b""}, {}))
+            await write_batch(storage, WriteBatch({Key(Table.VOTE, 1): b""}, {}))
 
 
-def test_quarantine_keeps_every_damaged_file(tmp_path):
+@run_async
+async def test_quarantine_keeps_every_damaged_file(tmp_path):
     for number in (1, 2):
         (tmp_path / DATABASE_NAME).write_bytes(b"damage %d" % number)
         quarantine_database(tmp_path, "test")
@@ -149,7 +173,7 @@ def test_quarantine_keeps_every_damaged_file(tmp_path):
 async def test_log_of_a_deleted_database_is_not_applied(tmp_path):
     wal_path = tmp_path / f"{DATABASE_NAME}-wal"
     with open_database(tmp_path) as storage:
-        await storage.write_batch(WriteBatch(ROWS, {}))
+        await write_batch(storage, WriteBatch(ROWS, {}))
         wal = wal_path.read_bytes()
     (tmp_path / DATABASE_NAME).unlink()
     wal_path.write_bytes(wal)

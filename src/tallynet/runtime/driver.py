@@ -5,10 +5,13 @@ import gc
 import secrets
 import time
 from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
-from tallynet.protocol.interface import WriteBatch
+from tallynet.protocol.interface import Status, WriteBatch
 from tallynet.protocol.messages import (
     WIRE_VERSION,
     Message,
@@ -59,7 +62,6 @@ class Driver:
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
         self._storage = storage
-        self._write_task: asyncio.Task[None] | None = None
         self._contact_task: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
         self._deadline = float("inf")
@@ -82,7 +84,7 @@ class Driver:
             return
         self.stopped.set_result(error)
         self.transport.close()
-        for pending in (self._timer, self._write_task, self._contact_task):
+        for pending in (self._timer, self._contact_task):
             if pending is not None:
                 pending.cancel()
 
@@ -91,6 +93,11 @@ class Driver:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._flush_effects)
+
+    def get_status(self) -> Status:
+        """A peer that cannot write has no connections, so it is not ready and may be behind."""
+        status = self.peer.get_status()
+        return status if self.storage_error is None else replace(status, state="catching_up")
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
@@ -116,9 +123,12 @@ class Driver:
             self.stop(error)
 
     def _report_failure(self, peer: int) -> None:
+        self._report_event(partial(self.peer.handle_connection_failure, peer))
+
+    def _report_event(self, handle_event: Callable[[float], None]) -> None:
         self.schedule_flush()
         try:
-            self.peer.handle_connection_failure(peer, time.monotonic())
+            handle_event(time.monotonic())
         except Exception as error:
             self.stop(error)
 
@@ -139,7 +149,7 @@ class Driver:
     def _apply_effects(self) -> None:
         effects = self.peer.collect_effects()
         if effects.write_batch is not None:
-            self._write_task = self._loop.create_task(self._write_batch(effects.write_batch))
+            self._start_write(effects.write_batch)
         messages_by_peer: defaultdict[int, list[Message]] = defaultdict(list)
         for peer, message in effects.messages:
             messages_by_peer[peer].append(message)
@@ -168,41 +178,40 @@ class Driver:
         self._timer = self._loop.call_later(delay, self._handle_timer)
 
     def _handle_timer(self) -> None:
-        if (now := time.monotonic()) < self._deadline:
+        if time.monotonic() < self._deadline:
             self._start_timer()
             return
         self._timer, self._timer_deadline = None, float("inf")
-        self.schedule_flush()
-        try:
-            self.peer.handle_timeout(now)
-        except Exception as error:
-            self.stop(error)
+        self._report_event(self.peer.handle_timeout)
 
-    async def _write_batch(self, batch: WriteBatch) -> None:
-        try:
-            await self._retry_write(batch)
+    def _start_write(self, batch: WriteBatch) -> None:
+        if not self.stopped.done():
+            self._storage.start_write(batch, partial(self._handle_write_result, batch))
+
+    def _handle_write_result(self, batch: WriteBatch, error: Exception | None) -> None:
+        if self.stopped.done():
+            return
+        if isinstance(error, StorageUnavailableError):
+            self._set_storage_error(str(error))
+            self._loop.call_later(WRITE_RETRY_SECONDS, self._start_write, batch)
+        elif error is not None:
+            self.stop(error)
+        else:
+            self._set_storage_error(None)
             self.commit_count += 1
-            self.peer.handle_write_done(time.monotonic())
-        except Exception as error:
-            self.stop(error)
-        self.schedule_flush()
+            self._report_event(self.peer.handle_write_done)
 
-    async def _retry_write(self, batch: WriteBatch) -> None:
-        while True:
-            try:
-                await self._storage.write_batch(batch)
-                break
-            except StorageUnavailableError as error:
-                if self.storage_error != str(error):
-                    log_warning("storage_unavailable", reason=str(error))
-                self.storage_error = str(error)
-                # Otherwise this peer would answer pings, and keep roles that it cannot perform.
-                self.transport.suspend_traffic()
-                await asyncio.sleep(WRITE_RETRY_SECONDS)
-        if self.storage_error is not None:
+    def _set_storage_error(self, reason: str | None) -> None:
+        if reason == self.storage_error:
+            return
+        self.storage_error = reason
+        if reason is None:
             log_info("storage_recovered")
-            self.storage_error = None
             self.transport.resume_traffic()
+        else:
+            log_warning("storage_unavailable", reason=reason)
+            # Otherwise this peer would answer pings, and keep roles that it cannot perform.
+            self.transport.suspend_traffic()
 
     def _handle_state_change(self) -> None:
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:

@@ -1,11 +1,9 @@
 """Verified reads and durable writes of the database in `state/`."""
 
-import asyncio
 import contextlib
 import itertools
 import sqlite3
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +25,7 @@ from tallynet.runtime.database import (
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
 from tallynet.runtime.key_index import KeyIndex
 from tallynet.runtime.logs import log_warning
+from tallynet.runtime.writer_thread import WriterThread
 
 _PRAGMAS = (
     "synchronous = FULL",  # fsync the WAL in every commit
@@ -65,10 +64,10 @@ class Storage:
         with contextlib.ExitStack() as resources, self._translate_errors():
             self._reader = resources.enter_context(contextlib.closing(_connect(path)))
             self._writer = resources.enter_context(contextlib.closing(_connect(path)))
-            self._executor = resources.enter_context(ThreadPoolExecutor(1, "storage"))
             self._verify_database()
-            # A killed process can leave a commit that is readable but was never fsynced.
-            self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+            self._enable_wal()
+            self._sync_recovered_commits()
+            self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
 
     def close(self) -> None:
@@ -91,8 +90,11 @@ class Storage:
             raise DatabaseDamagedError(f"a row of {table.name} {number} is missing")
         return values
 
-    async def write_batch(self, batch: WriteBatch) -> None:
-        """Commit and fsync `batch`. After `StorageUnavailableError`, retry the same batch."""
+    def start_write(self, batch: WriteBatch, on_done: Callable[[Exception | None], None]) -> None:
+        """Commit and fsync `batch`, then call `on_done` with the exception, if any.
+
+        At most one write is outstanding. After `StorageUnavailableError`, retry the same batch.
+        """
         for table, limit in batch.truncations.items():
             self._index.truncate_table(table, limit)
         new_keys = [
@@ -102,12 +104,18 @@ class Storage:
             and not self._index.has_key(*key)
         ]
         header = Header(DATABASE_FORMAT_VERSION, self._owner, self._index.key_count + len(new_keys))
-        with self._translate_errors():
-            await asyncio.get_running_loop().run_in_executor(
-                self._executor, commit_batch, self._writer, batch, header
-            )
-        for key in new_keys:
-            self._index.add_key(*key)
+
+        def commit() -> None:
+            with self._translate_errors():
+                commit_batch(self._writer, batch, header)
+
+        def finish_write(error: Exception | None) -> None:
+            if error is None:
+                for key in new_keys:
+                    self._index.add_key(*key)
+            on_done(error)
+
+        self._thread.submit_job(commit, finish_write)
 
     def _select_values(self, query: str, key_prefix: tuple[Any, ...]) -> dict[bytes, bytes]:
         with self._translate_errors():
@@ -129,6 +137,18 @@ class Storage:
             raise DatabaseDamagedError(
                 f"there are {self._index.key_count} rows; expected {header.row_count}"
             )
+
+    def _enable_wal(self) -> None:
+        """A restored backup may be in rollback mode, in which a power loss can undo a commit."""
+        (mode,) = self._writer.execute("PRAGMA journal_mode = WAL").fetchone()
+        if mode != b"wal":
+            raise StorageUnavailableError(f"{self._path}: the file system does not support a WAL")
+
+    def _sync_recovered_commits(self) -> None:
+        """A killed process can leave a commit that is readable but was never fsynced."""
+        is_blocked, _, _ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        if is_blocked:
+            raise StorageUnavailableError(f"{self._path}: another program has a transaction open")
 
     def _read_header(self) -> Header:
         if not (content := self._select_values(_SELECT_ROW, HEADER_KEY).get(b"")):

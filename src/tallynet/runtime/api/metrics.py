@@ -23,7 +23,7 @@ class _PeerCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         driver = self._driver
-        status, traffic = driver.peer.get_status(), driver.transport.counters
+        status, traffic = driver.get_status(), driver.transport.counters
         # Every decision after the first is either a final round or an abort.
         abort_count = max(0, status.height - 2 - status.last_final_round)
         gauges = (

@@ -10,6 +10,7 @@ import msgspec
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
+from tallynet.protocol.peer import DEFAULT_TIMING
 from tallynet.protocol.signatures import verify_change
 from tallynet.protocol.voter import Vote
 from tallynet.runtime.api.bodies import (
@@ -39,7 +40,9 @@ DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
 # Tallies, and labels that a peer has missed, come from other peers. Without this minimum, a read
 # with the default timeout of 0 would fail on a healthy network.
 MINIMUM_FETCH_SECONDS = 10.0
-_POLL_INTERVAL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
+_FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
+# Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
+_WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease / 2
 
 _VOTE_CONFLICTS = {
     VoteState.ROUND_CLOSED: "round {} is final without this vector",
@@ -73,7 +76,7 @@ class Routes:
     async def get_status(self, _: Request) -> Response:
         return build_json_response(
             PeerStatus(
-                **msgspec.structs.asdict(self._peer.get_status()),
+                **msgspec.structs.asdict(self._driver.get_status()),
                 probe_count=self._settings.probe_count,
                 class_count=self._settings.class_count,
                 task_digest=self._settings.task_digest,
@@ -224,15 +227,18 @@ class Routes:
             return read()
 
         fetch_seconds = max(deadline - time.monotonic(), MINIMUM_FETCH_SECONDS)
-        return await self._poll_result(request_result, fetch_seconds)
+        return await self._poll_result(request_result, fetch_seconds, _FETCH_POLL_SECONDS)
 
     async def _poll_result(
-        self, read: Callable[[], _Result | None], timeout_seconds: float
+        self,
+        read: Callable[[], _Result | None],
+        timeout_seconds: float,
+        interval_seconds: float = _WAIT_POLL_SECONDS,
     ) -> _Result | None:
         """Call `read` after each progress of the peer, until it has a result or the time is up."""
         deadline = time.monotonic() + timeout_seconds
         while (result := read()) is None and (remaining := deadline - time.monotonic()) > 0:
-            await self._driver.wait_for_progress(min(remaining, _POLL_INTERVAL_SECONDS))
+            await self._driver.wait_for_progress(min(remaining, interval_seconds))
         return result
 
 
