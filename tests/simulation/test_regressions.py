@@ -6,6 +6,7 @@ from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
 from tallynet.protocol import messages
 from tallynet.protocol.cell_log import get_vote_id
 from tallynet.protocol.interface import Table
+from tallynet.protocol.marks import Mark
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
@@ -152,3 +153,12 @@ def test_holder_that_missed_the_close_fetches_the_closed_set():
     start_peers(simulation, [0])
     simulation.scheduler.advance_time(30)
     assert simulation.nodes[0].storage.read_rows(Table.CLOSED_SET, height)
+
+
+def test_peer_never_suspects_itself():
+    simulation = start_network(10, quorum_percent=100, holders_per_cell=4, relay_fanout=2)
+    for process in simulation.list_processes():
+        process.report_failure(process.index)
+
+    assert len(run_round(simulation, range(10)).counted) == 10
+    assert not any(p.peer.marks[Mark.PEER_SUSPECTED] for p in simulation.list_processes())

@@ -137,11 +137,14 @@ class CellLeader:
         context.schedule_tick()
         self._hellos = {peer: hello for peer, hello in self._hellos.items() if now < hello[1]}
         candidates = self._cell.iterate_leaders(self._epoch.height)
-        self._is_leading = self._requests.should_lead(candidates)
+        was_leading, self._is_leading = self._is_leading, self._requests.should_lead(candidates)
         if not self._is_leading:
             self._log.stop_leading()
             return
         if self._is_voting:
+            first = next(self._cell.iterate_leaders(self._epoch.height))
+            if not was_leading and first != context.index:  # a failure is rarely the only one
+                context.detector.probe_peers(self._cell.voters)
             for voter in self._cell.holders + self._cell.other_voters:
                 context.detector.watch_peer(voter)
             _, is_closed = self._get_committed()

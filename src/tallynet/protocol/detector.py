@@ -89,6 +89,11 @@ class FailureDetector:
         for peer in itertools.takewhile(lambda peer: peer != self._context.index, candidates):
             self._probe_peer(peer, self._timing.ping_timeout / 4)
 
+    def probe_peers(self, peers: Iterable[int]) -> None:
+        """Ping `peers` without waiting for their silence first."""
+        for peer in peers:
+            self._probe_peer(peer, self._timing.ping_timeout)
+
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
         if (watch := self._watches.get(peer)) is not None:
@@ -123,7 +128,7 @@ class FailureDetector:
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
     def handle_connection_failure(self, peer: int) -> None:
-        if peer not in self.suspected:
+        if peer != self._context.index and peer not in self.suspected:
             self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             self._watches.pop(peer, None)  # the next watch pings at once
 

@@ -141,7 +141,9 @@ class Proposer:
         self._broadcast_request(self._leader.prepare)
 
     def _broadcast_request(self, request: Request) -> None:
-        self._relay.start_broadcast(request, self.supervisor.unreachable, self._handle_reply)
+        # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
+        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
+        self._relay.start_broadcast(request, suspicions, self._handle_reply)
 
     def _handle_reply(self, message: RelayReply) -> None:
         context, leader = self._context, self._leader
