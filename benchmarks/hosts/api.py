@@ -6,25 +6,38 @@ import hashlib
 import io
 import itertools
 import json
+import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
 import aiohttp
+import msgspec
 import scipy.sparse
 
+from benchmarks.hosts.manifest import Manifest, PeerEntry
 from benchmarks.hosts.recorder import Recorder
 from benchmarks.hosts.tallies import compute_rows_digest
 
+TALLYNET_COMMAND = (sys.executable, "-m", "tallynet")
 PATHS = {
     "status": "/v1/status",
+    "genesis": "/v1/genesis",
     "metrics": "/metrics",
     "vote": "/v1/rounds/{}/vote",
     "record": "/v1/rounds/{}",
     "labels": "/v1/rounds/{}/labels",
     "tally": "/v1/rounds/{}/tally",
 }
-STATUS_FIELDS = ("state", "last_final_round", "attempt", "proposer", "progress", "storage_error")
+STATUS_FIELDS = (
+    "state",
+    "last_final_round",
+    "attempt",
+    "proposer",
+    "cell_leader",
+    "progress",
+    "storage_error",
+)
 METRIC_NAMES = {
     "tallynet_connections": "connections",
     "tallynet_sent_bytes_total": "sent_bytes",
@@ -33,18 +46,27 @@ METRIC_NAMES = {
     "process_resident_memory_bytes": "resident_bytes",
 }
 RESPONSE_MARGIN_SECONDS = 60  # beyond the `timeout` parameter of a request
+RETRY_DELAY_SECONDS = 1.0
 NO_REPLY = 0  # the recorded status after a connection error or a client timeout
 
 _request_ids = itertools.count()
 
 
+class Reply(NamedTuple):
+    status: int
+    body: dict  # the summary of `content` that the history holds
+    content: bytes
+
+
 class RecordingClient:
-    def __init__(self, session: aiohttp.ClientSession, recorder: Recorder, entry: dict) -> None:
-        self.peer: int = entry["index"]
+    def __init__(
+        self, session: aiohttp.ClientSession, recorder: Recorder, entry: PeerEntry
+    ) -> None:
+        self.peer = entry.index
         self.recorder = recorder
         self._session = session
-        self._url = entry["api_url"]
-        self._headers = {"Authorization": f"Bearer {entry['api_token']}"}
+        self._url = entry.api_url
+        self._headers = {"Authorization": f"Bearer {entry.api_token}"}
 
     async def send_request(
         self,
@@ -54,14 +76,13 @@ class RecordingClient:
         vote: bytes | None = None,
         variant: int | None = None,
         **query: float,
-    ) -> tuple[int, Any]:
-        """Return the HTTP status and a summary of the body, once both are durable."""
+    ) -> Reply:
+        """Return once the reply is durable in the history."""
         request_id = next(_request_ids)
         fields = {"peer": self.peer, "operation": operation, "round": round_number, **query}
         if vote is not None:
             fields |= {"variant": variant, "digest": hashlib.sha256(vote).hexdigest()}
-        self.recorder.write_event("request", id=request_id, **fields)
-        await self.recorder.sync_events()
+        await self.recorder.commit_event("request", id=request_id, **fields)
         try:
             async with self._session.request(
                 "GET" if vote is None else "PUT",
@@ -73,12 +94,11 @@ class RecordingClient:
             ) as response:
                 status, content = response.status, await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
-            status, body = NO_REPLY, {"code": type(error).__name__}
+            status, body, content = NO_REPLY, {"code": type(error).__name__}, b""
         else:
             body = self._summarize_body(operation, status, content, int(query.get("start", 0)))
-        self.recorder.write_event("reply", id=request_id, status=status, body=body)
-        await self.recorder.sync_events()
-        return status, body
+        await self.recorder.commit_event("reply", id=request_id, status=status, body=body)
+        return Reply(status, body, content)
 
     def _summarize_body(self, operation: str, status: int, content: bytes, first_row: int) -> dict:
         if status >= 400:
@@ -87,7 +107,7 @@ class RecordingClient:
             except (ValueError, KeyError):
                 return {"code": content[:200].decode(errors="replace")}
         match operation:
-            case "labels":
+            case "labels" | "genesis":
                 return {"digest": hashlib.sha256(content).hexdigest()}
             case "record":
                 return {"document": self.recorder.write_document(content)}
@@ -115,21 +135,17 @@ def build_argument_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
-    parser.add_argument("cluster_directory", type=Path, help="this host's share of the cluster")
+    parser.add_argument("share_directory", type=Path, help="this host's share of the network")
     parser.add_argument("history_directory", type=Path, help="not on the peers' file system")
     return parser
 
 
-def read_peer_entries(cluster_directory: Path) -> list[dict]:
-    return json.loads((cluster_directory / "cluster.json").read_text())["peers"]
-
-
 @contextlib.asynccontextmanager
 async def open_clients(
-    cluster_directory: Path, recorder: Recorder
-) -> AsyncIterator[list[RecordingClient]]:
+    manifest: Manifest, recorder: Recorder
+) -> AsyncIterator[dict[int, RecordingClient]]:
+    await recorder.commit_event("network", network=msgspec.to_builtins(manifest.network))
     # aiohttp silently repeats a request that fails on a reused connection, so none is reused.
     connector = aiohttp.TCPConnector(limit=0, force_close=True)
     async with aiohttp.ClientSession(connector=connector) as session:
-        entries = read_peer_entries(cluster_directory)
-        yield [RecordingClient(session, recorder, entry) for entry in entries]
+        yield {entry.index: RecordingClient(session, recorder, entry) for entry in manifest.peers}

@@ -10,9 +10,10 @@ from benchmarks.hosts.safety import Violations
 
 RETAINED_ROUND_COUNT = 100
 SHUTDOWN_SECONDS = 2.0  # between the death of a peer, and its mark or the death of its client
-UNAVAILABLE_KINDS = ("down", "cut_off", "disk_full")
+UNAVAILABLE_KINDS = ("down", "cut_off", "disk_full", "paused")
 DOCUMENTED_ERRORS = {
     "status": set(),
+    "genesis": set(),
     "metrics": set(),
     "vote": {
         (202, None),
@@ -32,16 +33,19 @@ def check_replies(history: History) -> Violations:
     last_round = max(history.final_times, default=0)
     down_faults = defaultdict(list)
     for fault in history.faults:
-        if fault.kind == "down":
+        if fault.kind in ("down", "starting"):
             down_faults[fault.peer].append(fault)
     for exchange in history.exchanges:
         if exchange.status == NO_REPLY:
-            time = exchange.reply_time
             is_down = any(
-                fault.begin_time - SHUTDOWN_SECONDS < time < fault.end_time
+                fault.begin_time - SHUTDOWN_SECONDS < exchange.reply_time
+                and exchange.request_time < fault.end_time
                 for fault in down_faults[exchange.peer]
             )
-            if not is_down and time < client_end_times[exchange.client] - SHUTDOWN_SECONDS:
+            if (
+                not is_down
+                and exchange.reply_time < client_end_times[exchange.client] - SHUTDOWN_SECONDS
+            ):
                 yield "no_reply", exchange.describe_request()
         elif exchange.status not in (None, 200):
             reply = exchange.status, exchange.body.get("code")
@@ -60,8 +64,9 @@ def check_progress(history: History, timeout_seconds: float) -> Violations:
     times = [votes[0].request_time, *history.final_times.values(), votes[-1].request_time]
     for round_number, (start_time, stop_time) in enumerate(pairwise(times), 1):
         healthy_seconds = sum(
-            history.peer_count - len(history.find_faulty_peers(UNAVAILABLE_KINDS, time, time))
-            >= history.quorum
+            history.has_quorum(
+                round_number, history.find_healthy_peers(UNAVAILABLE_KINDS, time, time)
+            )
             for time in range(math.ceil(start_time), math.floor(stop_time))
         )
         if healthy_seconds > timeout_seconds:
@@ -70,8 +75,8 @@ def check_progress(history: History, timeout_seconds: float) -> Violations:
 
 def check_recovery(history: History) -> Violations:
     """Each running peer votes after the last fault, and serves every round in the read-back."""
-    lost_peers = history.find_faulty_peers(("down",), math.inf, math.inf)
-    running_peers = set(range(history.peer_count)) - lost_peers
+    running_peers = history.find_healthy_peers(("down",), math.inf, math.inf)
+    running_peers.difference_update(history.network.leaving_peers)
     edge_times = [time for fault in history.faults for time in (fault.begin_time, fault.end_time)]
     last_fault_time = max(filter(math.isfinite, edge_times), default=0)
     recovered_peers = {
@@ -94,6 +99,19 @@ def check_recovery(history: History) -> Violations:
             yield "round_not_served", detail
         if round_number > last_round - RETAINED_ROUND_COUNT and not readers["tally", round_number]:
             yield "tally_not_served", f"round {round_number}"
+
+
+def check_membership_changes(history: History) -> Violations:
+    expected_peers = set(range(history.network.peer_count)).difference(
+        history.network.leaving_peers
+    )
+    for peer in expected_peers ^ history.get_registered_peers(max(history.records, default=0)):
+        yield "membership_change_missing", f"peer {peer}"
+
+
+def check_exits(history: History) -> Violations:
+    for event in history.exits:
+        yield "process_failed", str(event)
 
 
 def check_full_disks(history: History) -> Violations:

@@ -19,10 +19,15 @@ def find_violations(history: History, progress_timeout_seconds: float) -> dict[s
         safety.check_tallies(history),
         safety.check_acknowledgements(history),
         safety.check_order(history),
+        safety.check_finality(history),
         safety.check_quorum(history),
+        safety.check_membership(history),
+        safety.check_learners(history),
         availability.check_replies(history),
         availability.check_progress(history, progress_timeout_seconds),
         availability.check_recovery(history),
+        availability.check_membership_changes(history),
+        availability.check_exits(history),
         availability.check_full_disks(history),
     ):
         violations[rule].append(evidence)
@@ -31,6 +36,9 @@ def find_violations(history: History, progress_timeout_seconds: float) -> dict[s
 
 def print_coverage(history: History) -> None:
     print(f"{len(history.records)} final rounds, {len(history.exchanges)} requests")
+    abort_count = sum(len(record["aborted_attempts"]) for record in history.records.values())
+    print(f"{abort_count} aborts, {len(history.trainings)} training steps of learners")
+    print("faults of single peers:", dict(Counter(fault.kind for fault in history.faults)))
     replies = Counter(
         f"{exchange.operation} {exchange.status} {exchange.body.get('code', '')}"
         for exchange in history.exchanges
@@ -54,10 +62,9 @@ def print_coverage(history: History) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory", type=Path)
-    parser.add_argument("--peers", type=int, required=True, help="number of registered peers")
     parser.add_argument("--progress-timeout", type=float, default=90.0, help="seconds; default 90")
     options = parser.parse_args()
-    merged_history = load_history(options.history_directory, options.peers)
+    merged_history = load_history(options.history_directory)
     print_coverage(merged_history)
     found_violations = find_violations(merged_history, options.progress_timeout)
     for rule_name, examples in found_violations.items():

@@ -9,7 +9,10 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
-from benchmarks.hosts.votes import VARIANT_COUNT, Workload
+import msgspec
+
+from benchmarks.hosts.manifest import Network, get_own_cohort
+from benchmarks.hosts.votes import VARIANT_COUNT
 
 
 @dataclass(slots=True)
@@ -34,7 +37,7 @@ class Exchange:
 
     def get_final_round(self) -> int:
         """Return the round that the reply shows to be final, or 0."""
-        if self.status != 200 or self.operation in ("vote", "metrics"):
+        if self.status != 200 or self.operation in ("vote", "metrics", "genesis"):
             return 0
         if self.operation == "status":
             return self.body["last_final_round"]
@@ -56,15 +59,37 @@ class Fault:
 
 
 @dataclass
-class History:
-    workload: Workload
-    peer_count: int
-    exchanges: list[Exchange]  # ordered by request_time
-    faults: list[Fault]
+class Training:
+    """A learner trained on the labels with `digest`, as those of `round`."""
 
-    @property
-    def quorum(self) -> int:
-        return (self.peer_count * 3 + 4) // 5
+    peer: int
+    round: int
+    time: float
+    digest: str
+    previous_chain: str
+
+
+@dataclass
+class History:
+    network: Network
+    exchanges: list[Exchange]  # ordered by request_time
+    faults: list[Fault] = field(default_factory=list)
+    trainings: list[Training] = field(default_factory=list)
+    exits: list[dict] = field(default_factory=list)  # of processes that nothing had killed
+
+    def get_registered_peers(self, round_number: int) -> set[int]:
+        """A round without a final record has the peers of the last record, or the first peers."""
+        network = self.network
+        record = self.records.get(round_number) or next(reversed(self.records.values()), None)
+        if record is None:
+            return set(range(network.peer_count)).difference(network.joining_peers)
+        changing_peers = network.joining_peers + network.leaving_peers
+        absent_peers = {p for p in changing_peers if get_own_cohort(p) not in record["cohorts"]}
+        return set(range(network.peer_count)) - absent_peers
+
+    def has_quorum(self, round_number: int, peers: set[int]) -> bool:
+        registered_peers = self.get_registered_peers(round_number)
+        return 5 * len(peers & registered_peers) >= 3 * len(registered_peers)
 
     def select_replies(self, operation: str, status: int = 200) -> list[Exchange]:
         return [e for e in self.exchanges if e.operation == operation and e.status == status]
@@ -116,24 +141,28 @@ class History:
             if (round_number, peer) in self.submissions
         }
 
-    def find_faulty_peers(self, kinds: tuple[str, ...], start: float, stop: float) -> set[int]:
-        """Return the peers that have a fault of `kinds` during the whole interval."""
-        return {
+    def find_healthy_peers(self, kinds: tuple[str, ...], start: float, stop: float) -> set[int]:
+        """Return the peers that have no fault of `kinds` that lasts for the whole interval."""
+        return set(range(self.network.peer_count)) - {
             fault.peer
             for fault in self.faults
             if fault.kind in kinds and fault.begin_time <= start and stop <= fault.end_time
         }
 
 
-def load_history(history_directory: Path, peer_count: int) -> History:
+def load_history(history_directory: Path) -> History:
     """Merge all `.jsonl` and `.jsonl.gz` files below `history_directory`."""
-    workloads, exchanges, marks, documents = set(), [], [], {}
+    networks, exchanges, marks, trainings, exits, documents = set(), [], [], [], [], {}
     for path in sorted(history_directory.rglob("*.jsonl*")):
         requests: dict[int, Exchange] = {}
         for event in _read_events(path):
             match event["type"]:
-                case "workload":
-                    workloads.add(Workload(*event["parameters"]))
+                case "network":
+                    networks.add(msgspec.convert(event["network"], Network))
+                case "training":
+                    trainings.append(msgspec.convert(event, Training))
+                case "exit":
+                    exits.append(event)
                 case "fault":
                     marks.append(event)
                 case "document":
@@ -149,10 +178,10 @@ def load_history(history_directory: Path, peer_count: int) -> History:
                     exchange.reply_time, exchange.status = event["time"], event["status"]
                     exchange.body = documents[body["document"]] if "document" in body else body
         exchanges.extend(requests.values())
-    if len(workloads) != 1:
-        raise ValueError(f"{history_directory} has {len(workloads)} workloads; expected 1")
+    if len(networks) != 1:
+        raise ValueError(f"{history_directory} has {len(networks)} networks; expected 1")
     exchanges.sort(key=lambda exchange: exchange.request_time)
-    return History(workloads.pop(), peer_count, exchanges, _pair_marks(marks))
+    return History(networks.pop(), exchanges, _pair_marks(marks), trainings, exits)
 
 
 def _read_events(path: Path) -> Iterator[dict]:
@@ -165,10 +194,12 @@ def _pair_marks(marks: list[dict]) -> list[Fault]:
     faults, open_faults = [], {}
     for mark in sorted(marks, key=lambda mark: mark["time"]):
         for peer in mark["peers"]:
+            key = mark["kind"], peer
             if mark["edge"] == "begin":
-                faults.append(Fault(mark["kind"], peer, mark["time"]))
-                open_faults[mark["kind"], peer] = faults[-1]
+                if key not in open_faults:
+                    open_faults[key] = Fault(*key, mark["time"])
+                    faults.append(open_faults[key])
             # The history of a replacement host has an `end` without its `begin`.
-            elif fault := open_faults.pop((mark["kind"], peer), None):
+            elif fault := open_faults.pop(key, None):
                 fault.end_time = mark["time"]
     return faults

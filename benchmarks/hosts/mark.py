@@ -6,17 +6,17 @@ throughout the interval. For `cut_off`, mark the smaller side, whose outgoing pa
 
 import asyncio
 
-from benchmarks.hosts.api import build_argument_parser, read_peer_entries
+from benchmarks.hosts.api import build_argument_parser
+from benchmarks.hosts.manifest import read_manifest
 from benchmarks.hosts.recorder import Recorder
 
-FAULT_KINDS = ("down", "cut_off", "disk_full", "clock_offset")
+FAULT_KINDS = ("down", "cut_off", "disk_full", "clock_offset", "wipe")
 
 if __name__ == "__main__":
     parser = build_argument_parser(__doc__)
     parser.add_argument("edge", choices=("begin", "end"))
     parser.add_argument("kind", choices=FAULT_KINDS)
     options = parser.parse_args()
-    peers = [entry["index"] for entry in read_peer_entries(options.cluster_directory)]
+    peers = [entry.index for entry in read_manifest(options.share_directory).peers]
     recorder = Recorder(options.history_directory, "mark")
-    recorder.write_event("fault", edge=options.edge, kind=options.kind, peers=peers)
-    asyncio.run(recorder.sync_events())
+    asyncio.run(recorder.mark_fault(options.edge, options.kind, peers))

@@ -88,10 +88,9 @@ def print_faults(history: History) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history_directory", type=Path)
-    parser.add_argument("--peers", type=int, required=True, help="number of registered peers")
     parser.add_argument("--rounds", action="store_true", help="also print each round's figures")
     options = parser.parse_args()
-    merged_history = load_history(options.history_directory, options.peers)
+    merged_history = load_history(options.history_directory)
     print_faults(merged_history)
     all_metrics = [exchange.body for exchange in merged_history.select_replies("metrics")]
     print("connections:", format_distribution([sample["connections"] for sample in all_metrics]))

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable
+from fractions import Fraction
 from itertools import pairwise
 
 import numpy as np
@@ -17,13 +18,19 @@ def count_votes(votes: Iterable[np.ndarray], probe_count: int, class_count: int)
     return csr_matrix((counts, keys % class_count, row_offsets), (probe_count, class_count))
 
 
-def compute_labels(tally: csr_matrix) -> np.ndarray:
-    """Return the class with the highest count; the lowest class in a tie; -1 for an empty row."""
+def compute_labels(tally: csr_matrix, averaged_probe_count: int) -> np.ndarray:
+    """Return the class with the highest count; the lowest class in a tie; -1 for an empty row.
+
+    The label of an averaged probe is the mean of its votes, rounded half to even.
+    """
     class_count = tally.shape[1]
     scores = tally.data.astype(np.int64) * class_count + (class_count - 1 - tally.indices)
     rows = np.flatnonzero(np.diff(tally.indptr))
     labels = np.full(tally.shape[0], -1, "<i4")
     labels[rows] = class_count - 1 - np.maximum.reduceat(scores, tally.indptr[rows]) % class_count
+    sums, counts = tally @ np.arange(class_count), tally @ np.ones(class_count, np.int64)
+    for row in rows[rows >= tally.shape[0] - averaged_probe_count]:
+        labels[row] = round(Fraction(int(sums[row]), int(counts[row])))
     return labels
 
 

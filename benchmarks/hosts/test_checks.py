@@ -7,12 +7,14 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.hosts import availability, safety
 from benchmarks.hosts.check import find_violations
-from benchmarks.hosts.history import Exchange, Fault, History, load_history
+from benchmarks.hosts.history import Exchange, Fault, History, Training, load_history
+from benchmarks.hosts.manifest import Network, get_own_cohort
 from benchmarks.hosts.recorder import Recorder
 from benchmarks.hosts.tallies import (
     compute_labels,
@@ -20,10 +22,11 @@ from benchmarks.hosts.tallies import (
     compute_tally_digest,
     count_votes,
 )
-from benchmarks.hosts.votes import Workload, compute_vector_digest
+from benchmarks.hosts.votes import Workload, compute_vector_digest, extend_chain
 
-WORKLOAD = Workload(seed=1, probe_count=200, class_count=50)
+WORKLOAD = Workload(seed=1, probe_count=200, class_count=50, averaged_probe_count=40)
 PEERS = range(5)
+NETWORK = Network(WORKLOAD, len(PEERS), learner_peers=(4,))
 PROGRESS_TIMEOUT_SECONDS = 90
 VOTE_TIME, FINAL_TIME = 10, 15  # of round 1; round 2 is 10 s later
 
@@ -49,20 +52,29 @@ def build_status(peer: int, time: float, last_round: int, error: str | None = No
     return build_exchange(peer, "status", 0, time, body)
 
 
-def build_history(counted_votes=None, participants=PEERS) -> History:
+def build_history(counted_votes=None, participants=PEERS, averaged_probe_count=40) -> History:
     """Five peers vote in two rounds. The parameters change what round 1 counts and lists."""
-    exchanges = []
+    exchanges, trainings, chain = [], [], ""
     for number in (1, 2):
         listed_peers = list(participants if number == 1 else PEERS)
         votes = counted_votes if counted_votes and number == 1 else [(p, 0) for p in listed_peers]
         tally, offset = count_round(number, votes), 10 * (number - 1)
-        labels = {"digest": compute_vector_digest(compute_labels(tally))}
+        labels = {"digest": compute_vector_digest(compute_labels(tally, averaged_probe_count))}
+        trainings.append(Training(4, number, FINAL_TIME + offset + 1, labels["digest"], chain))
+        chain = extend_chain(chain, labels["digest"])
         record = {
             "state": "final",
             "attempt": 1,
             "aborted_attempts": [],
             "registered_count": len(PEERS),
             "participants": listed_peers,
+            "cohorts": {
+                get_own_cohort(peer): {
+                    "registered_count": 1,
+                    "participant_count": int(peer in listed_peers),
+                }
+                for peer in PEERS
+            },
             "labels_digest": labels["digest"],
             "tally_digest": compute_tally_digest(tally, [0, 70, 140], 2),
             "tally_part_starts": [0, 70, 140],
@@ -79,7 +91,7 @@ def build_history(counted_votes=None, participants=PEERS) -> History:
             "identifiers": tally[0].indices.tolist(),
         }
         exchanges.append(build_exchange(0, "tally", number, 1000, rows, stop=9))
-    return History(WORKLOAD, len(PEERS), exchanges, [])
+    return History(NETWORK, exchanges, trainings=trainings)
 
 
 def edit_body(operation: str, **fields) -> History:
@@ -106,6 +118,20 @@ def add_events(*events: Exchange | Fault, history: History | None = None) -> His
 def remove_exchanges(predicate: Callable[[Exchange], bool]) -> History:
     history = build_history()
     return replace(history, exchanges=[e for e in history.exchanges if not predicate(e)])
+
+
+def edit_training(round_number: int, **fields) -> History:
+    history = build_history()
+    history.trainings[round_number - 1] = replace(history.trainings[round_number - 1], **fields)
+    return history
+
+
+def unregister_leaving_peer(*round_numbers: int) -> History:
+    """Peer 0 is to be removed, and the records of `round_numbers` show that it is."""
+    history = replace(build_history(), network=replace(NETWORK, leaving_peers=(0,)))
+    for round_number in round_numbers:
+        del history.records[round_number]["cohorts"][get_own_cohort(0)]
+    return history
 
 
 def build_error(operation: str, round_number: int, time: float, status: int, code: str, **fields):
@@ -153,6 +179,17 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
     ("below_quorum", build_history(participants=range(2))),
     ("final_without_quorum_online", add_events(*(Fault("down", p, 9, 16) for p in range(3)))),
     ("cut_off_vote_final", add_events(Fault("cut_off", 0, 9, 16))),
+    ("final_without_quorum_online", add_events(*(Fault("paused", p, 9, 16) for p in range(3)))),
+    ("labels_are_not_majority", build_history(averaged_probe_count=0)),
+    ("record_counts_differ", edit_body("record", registered_count=4)),
+    ("unregistered_peer_counted", unregister_leaving_peer(2)),
+    ("membership_reverted", unregister_leaving_peer(1)),
+    ("membership_change_missing", unregister_leaving_peer()),
+    ("trained_on_non_final_labels", edit_training(2, time=FINAL_TIME)),
+    ("trained_on_non_final_labels", edit_training(2, digest="0")),
+    ("trained_out_of_order", edit_training(2, previous_chain="")),
+    ("voted_before_training", edit_training(1, time=VOTE_TIME + 11)),
+    ("process_failed", replace(build_history(), exits=[{"role": "peer", "status": 1}])),
     ("no_reply", add_events(build_error("labels", 1, 11, 0, "ClientConnectorError"))),
     ("undocumented_reply", add_events(build_error("labels", 1, 11, 500, "internal"))),
     ("tally_expired_early", add_events(build_error("tally", 1, 30, 410, "expired"))),
@@ -204,15 +241,28 @@ def test_labels_equal_naive_majority() -> None:
     votes = np.stack([WORKLOAD.generate_vote(1, peer, 0) for peer in range(4)])
     counters = [Counter(column[column >= 0].tolist()) for column in votes.T]
     expected_labels = [min(c, key=lambda k, c=c: (-c[k], k), default=-1) for c in counters]
-    assert compute_labels(count_round(1, ALL_VOTES[:4])).tolist() == expected_labels
+    assert compute_labels(count_round(1, ALL_VOTES[:4]), 0).tolist() == expected_labels
+
+
+def test_mean_is_rounded_half_to_even() -> None:
+    votes = np.array([[1, 1, 2, 9, -1], [1, 2, 3, -1, -1], [7, -1, -1, 4, -1]])
+    assert compute_labels(count_votes(votes, 5, 10), 4).tolist() == [1, 2, 2, 6, -1]
+
+
+def test_restarted_peer_may_report_an_earlier_round() -> None:
+    history = add_events(Fault("down", 0, 16, 17), build_status(0, 18, last_round=0))
+    assert find_rules(history) == set()
 
 
 def test_request_survives_truncated_reply(tmp_path: Path) -> None:
     recorder = Recorder(tmp_path, "load")
-    recorder.write_event("workload", parameters=[1, 200, 50])
-    recorder.write_event("request", id=0, peer=3, operation="vote", round=1, variant=0)
-    recorder.write_event("reply", id=0, status=409, body={"code": "already_voted"})
-    asyncio.run(recorder.sync_events())
+
+    async def record_events() -> None:
+        await recorder.commit_event("network", network=msgspec.to_builtins(NETWORK))
+        await recorder.commit_event("request", id=0, peer=3, operation="vote", round=1, variant=0)
+        await recorder.commit_event("reply", id=0, status=409, body={"code": "already_voted"})
+
+    asyncio.run(record_events())
     (path,) = tmp_path.glob("*.jsonl")
     path.write_bytes(path.read_bytes()[:-10])
-    assert list(load_history(tmp_path, len(PEERS)).submissions) == [(1, 3)]
+    assert list(load_history(tmp_path).submissions) == [(1, 3)]

@@ -21,11 +21,14 @@ class Workload:
     - On every 50th probe from 1, each peer picks one of two classes with equal probability, so
       that one missing or doubled vote changes labels, and ties occur.
     - On probe 2, every peer abstains.
+    - The averaged probes have uniform classes. A peer votes on half of them, but on every 10th only
+      with probability 2%, so that means of two votes, ties in rounding and empty rows occur.
     """
 
     seed: int
     probe_count: int
     class_count: int
+    averaged_probe_count: int = 0
 
     @cached_property
     def common_classes(self) -> np.ndarray:
@@ -45,6 +48,10 @@ class Workload:
         contested = slice(1, None, CONTESTED_PROBE_STRIDE)
         offsets = draws[contested] < 0.5
         vote[contested] = (self.common_classes[contested] + offsets) % self.class_count
+        averaged_draws = draws[self.probe_count - self.averaged_probe_count :]
+        is_voted = averaged_draws < np.where(np.arange(len(averaged_draws)) % 10, 0.5, 0.02)
+        values = generator.integers(self.class_count, size=len(averaged_draws))
+        vote[self.probe_count - self.averaged_probe_count :] = np.where(is_voted, values, -1)
         vote[0], vote[2] = identifier, -1
         return vote
 
@@ -56,3 +63,8 @@ class Workload:
 
 def compute_vector_digest(vector: np.ndarray) -> str:
     return hashlib.sha256(vector.astype("<i4").tobytes()).hexdigest()
+
+
+def extend_chain(chain: str, labels_digest: str) -> str:
+    """Return a learner's state after it has trained on the labels. The first state is empty."""
+    return hashlib.sha256((chain + labels_digest).encode()).hexdigest()
