@@ -10,6 +10,7 @@ from tallynet.cluster.enrollment import JoinRequest, create_request, install_cer
 from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
+from tallynet.protocol import membership
 from tallynet.protocol.decision import Decision
 from tallynet.protocol.serialization import decode_value
 from tallynet.runtime.keys import generate_peer_key
@@ -26,6 +27,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
+    join_peers,
     list_running_peers,
     read_tally,
     run_round,
@@ -106,6 +108,16 @@ def test_thousands_of_certificates_are_signed_and_revoked(create_running_cluster
 
     record = run_rounds_until(clients, lambda status: list_removed_indices(status) == indices)
     run_command("audit", cluster.directory, "--round", record.round)
+
+
+def test_joins_above_the_limit_follow_in_later_decisions(monkeypatch):
+    monkeypatch.setattr(membership, "MAX_JOINS_PER_DECISION", 3)
+    simulation = start_network(5)
+
+    join_peers(simulation, 8)
+
+    assert [len(d.joins) for d in simulation.chain.decisions if d.joins] == [3, 3, 2]
+    assert len(run_round(simulation, range(13)).counted) == 13
 
 
 def test_batches_take_effect_during_a_round_whose_proposer_is_lost():

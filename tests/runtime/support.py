@@ -78,6 +78,7 @@ class Endpoint:
     frames: list[tuple[int, bytes]] = field(default_factory=list)
     failures: list[int] = field(default_factory=list)
     reconnections: list[int] = field(default_factory=list)
+    activities: list[int] = field(default_factory=list)
     transport: Transport = field(init=False)
 
 
@@ -97,6 +98,7 @@ async def start_endpoint(
         lambda peer, frame: endpoint.frames.append((peer, frame)),
         endpoint.failures.append,
         endpoint.reconnections.append,
+        endpoint.activities.append,
         TransportLimits(**limits),
     )
     await endpoint.transport.start()

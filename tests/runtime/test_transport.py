@@ -35,6 +35,14 @@ async def test_frames_of_all_sizes_arrive_in_order():
 
 
 @run_async
+async def test_each_record_of_a_long_frame_is_reported_as_activity():
+    first, second = await start_pair()
+    first.transport.send_frame(1, bytes(3 * MAX_CHUNK_BYTES + 1))
+    await exchange_frame(first, second)
+    assert second.activities == [0, 0, 0]
+
+
+@run_async
 async def test_frame_overhead_is_18_bytes():
     first, second = await start_pair()
     await exchange_frame(first, second)
@@ -116,6 +124,17 @@ async def test_longest_idle_connections_are_closed_without_failure():
     )
     await exchange_frame(hub, others[1])
     assert not any(endpoint.failures for endpoint in (hub, *others))
+
+
+@run_async
+async def test_outbound_only_peer_closes_its_own_idle_connections():
+    network = create_network(4, outbound_only=[3])
+    phone = await start_endpoint(network, 3, outbound_only_link_count=1, minimum_idle_seconds=0.01)
+    servers = [await start_endpoint(network, index) for index in range(3)]
+    for server in servers:
+        await exchange_frame(phone, server)
+    await wait_until(lambda: [s.transport.count_connections() for s in servers] == [0, 0, 1])
+    assert not any(endpoint.failures for endpoint in (phone, *servers))
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "a" * 300])

@@ -15,6 +15,8 @@ from tallynet.protocol.serialization import RemoteProtocolError
 
 # A removal that the proposer keeps refusing is dropped after this many seconds.
 REMOVAL_LIFETIME = 600.0
+# A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
+MAX_JOINS_PER_DECISION = 1_000
 
 
 class PendingChanges:
@@ -65,6 +67,7 @@ class PendingChanges:
         cannot be recomputed, so a peer that has them all stays until most of the others do.
         """
         joins, removals = self.list_changes()
+        del joins[MAX_JOINS_PER_DECISION:]
         if removals:
             registry = self.registry.apply_changes(joins, removals)
             reachable |= PeerSet.from_indices(member.index for member in joins)

@@ -69,6 +69,9 @@ class ConnectionOwner(Protocol):
 
     def handle_frame(self, connection: "Connection", frame: bytes) -> None: ...
 
+    def handle_partial_frame(self, connection: "Connection") -> None:
+        """Another record of a long frame has arrived."""
+
     def handle_close_request(self, connection: "Connection") -> None: ...
 
     def handle_end(self, connection: "Connection", failure: str | None) -> None:
@@ -239,7 +242,9 @@ class Connection(asyncio.Protocol):
             if self._timer is not None and not self.is_closing:
                 self._cancel_timer()
             self._owner.handle_frame(self, frame)
-        elif frame is not None:
+        elif frame is None:
+            self._owner.handle_partial_frame(self)
+        else:
             self._has_remote_closed = True
             self._handle_record = _reject_record
             self.close_gracefully()

@@ -53,6 +53,7 @@ class Driver:
             self._deliver_frame,
             self._report_failure,
             self._report_reconnection,
+            self._report_activity,
             TransportLimits(),
             directory.contacts,
         )
@@ -125,17 +126,20 @@ class Driver:
     def _report_failure(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_connection_failure, peer))
 
+    def _report_activity(self, peer: int) -> None:
+        """A `Pong` below every height shows that `peer` is reachable, and nothing else."""
+        self._report_event(partial(self.peer.handle_message, peer, Pong(0)))
+
+    def _report_reconnection(self, peer: int) -> None:
+        self._report_failure(peer)  # makes `Peer` retransmit
+        self._report_activity(peer)
+
     def _report_event(self, handle_event: Callable[[float], None]) -> None:
         self.schedule_flush()
         try:
             handle_event(time.monotonic())
         except Exception as error:
             self.stop(error)
-
-    def _report_reconnection(self, peer: int) -> None:
-        """The failure makes `Peer` retransmit, and the handshake has proved what a `Pong` does."""
-        self._report_failure(peer)
-        self.peer.handle_message(peer, Pong(0), time.monotonic())
 
     def _flush_effects(self) -> None:
         self._is_flush_scheduled = False

@@ -21,6 +21,8 @@ class TransportLimits:
     total_queued_bytes: int = 256 * 2**20
     # Above this number of connected peers, the longest idle ones are disconnected.
     link_count: int = 400
+    # The same for an outbound-only peer. It is lower because the other side never disconnects one.
+    outbound_only_link_count: int = 32
     minimum_idle_seconds: float = 2.0
     # Above this number of unauthenticated inbound connections, the oldest one is closed.
     inbound_handshake_count: int = 1_024

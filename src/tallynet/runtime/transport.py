@@ -59,6 +59,7 @@ class Transport:
 
     `report_failure(peer)` means that the peer is unreachable and that frames may have been lost.
     `report_reconnection(peer)` means that frames may have been lost, but the peer is reachable.
+    `report_activity(peer)` means that a long frame is arriving, which delays the peer's others.
     `contacts` can be dialled before the registry lists them.
     """
 
@@ -68,6 +69,7 @@ class Transport:
         deliver_frame: Callable[[int, bytes], None],
         report_failure: Callable[[int], None],
         report_reconnection: Callable[[int], None],
+        report_activity: Callable[[int], None],
         limits: TransportLimits,
         contacts: Iterable[Member] = (),
     ) -> None:
@@ -77,8 +79,13 @@ class Transport:
         self._deliver_frame = deliver_frame
         self._report_failure = report_failure
         self._report_reconnection = report_reconnection
+        self._report_activity = report_activity
         self._contacts = {contact.index: contact for contact in contacts}
         self._links: dict[int, _Link] = {}
+        accepts_inbound = authenticator.member.accepts_inbound
+        self._max_link_count = (
+            limits.link_count if accepts_inbound else limits.outbound_only_link_count
+        )
         self._unsent_bytes_bound = 0  # the sum over all links is at most this
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
         self._source = Source({}, is_required=True)
@@ -204,6 +211,10 @@ class Transport:
         self._links[connection.peer].last_use_time = time.monotonic()
         self.counters.received_frames += 1
         self._deliver_frame(connection.peer, frame)
+
+    def handle_partial_frame(self, connection: Connection) -> None:
+        self._links[connection.peer].last_use_time = time.monotonic()
+        self._report_activity(connection.peer)
 
     def handle_close_request(self, connection: Connection) -> None:
         self._close_link(self._links[connection.peer])
@@ -332,7 +343,7 @@ class Transport:
             connection.close_gracefully()
 
     def _schedule_eviction(self) -> None:
-        if self._eviction_timer is None and len(self._links) > self.limits.link_count:
+        if self._eviction_timer is None and len(self._links) > self._max_link_count:
             self._eviction_timer = asyncio.get_running_loop().call_later(
                 self.limits.minimum_idle_seconds, self._evict_idle_links
             )
@@ -353,7 +364,7 @@ class Transport:
             and not link.established[0].get_queued_bytes()
             and self._find_dialable_member(link.peer) is not None
         ]
-        excess_count = len(open_links) - self.limits.link_count
+        excess_count = len(open_links) - self._max_link_count
         for link in heapq.nsmallest(excess_count, candidates, key=lambda link: link.last_use_time):
             self._close_link(link)
         self._schedule_eviction()
