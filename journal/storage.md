@@ -39,6 +39,25 @@ at most 12, so the driver adds no delay to enlarge batches.
 
 No test here cuts the power.
 
+## Assumptions checked against SQLite, the kernel and asyncio
+
+The sources were `wal.c` and `sqlite3WalDefaultHook` of SQLite, its documentation of
+`sqlite3_wal_checkpoint_v2`, and experiments with SQLite 3.40.
+
+| assumption | finding | change |
+| --- | --- | --- |
+| The database is in WAL mode | Only the file says so. A file that was switched to rollback mode, as a restored copy can be, was used as it was, and there `FULL` does not sync the directory after a commit. | The mode is set and verified at start. |
+| The checkpoint at start has synced what a killed process left | A checkpoint that a reader blocks reports that in its result row, and raises nothing. The row was ignored. | The start is refused. |
+| A retry after a failed fsync is sound, although Linux may have marked the pages clean | With `strace -e inject=fdatasync:error=EIO`: the row stays invisible, and the retry writes every frame again at the same offsets before it syncs. | None |
+| A failed checkpoint loses nothing | The automatic checkpoint's error is discarded. The WAL keeps the commits and grows until a commit fails, which is reported. | None |
+| `os.fsync` reaches the medium | Not on macOS. SQLite had `fullfsync`, but keys and new databases did not. | `F_FULLFSYNC` in `files.py`; not run on macOS |
+| Cancelling a write stops it | A thread cannot be cancelled. Closing the storage joins it, and a stopped driver ignores the result. | The write no longer has a task. |
+| Cancelling a request withdraws nothing | A handler is cancelled only while it waits, and each call into `Peer` is synchronous. uvicorn does not cancel on a disconnect, and answers a cancellation with a 500. | `server.py` does the first and prevents the second. |
+| A peer with a full disk says so | It reported `ready` beside `storage_error`, with no connections. | It reports `catching_up`. |
+
+The injected error does not drop pages as a failing device does. A file system that loses an earlier,
+synced block on such an error causes a rollback or detected damage, as below.
+
 ## Detecting damage
 
 | fault | what detects it |

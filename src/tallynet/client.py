@@ -11,12 +11,14 @@ from urllib.parse import urlencode, urlsplit
 
 import msgspec
 import numpy as np
-from msgspec import Struct
 from numpy.typing import ArrayLike
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Removal
-from tallynet.protocol.interface import RoundRecord, Status
+from tallynet.protocol.interface import RoundRecord
+from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
+from tallynet.runtime.api.bodies import ErrorBody, MembershipRequest
+from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import ABSTAIN, Vector, serialize_vector
 
@@ -99,34 +101,6 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "expired": ExpiredError,
 }
 _INVALID_BODY_STATUSES = (400, 413, 422)
-
-
-class Acknowledgement(Struct, frozen=True):
-    """The vote with `digest` is in the final tally of `round`, unless `attempt` is aborted."""
-
-    round: int
-    attempt: int
-    peer: int
-    digest: str
-
-
-class PeerStatus(Status, frozen=True):
-    """The body of `GET /v1/status`."""
-
-    probe_count: int
-    class_count: int
-    task_digest: str
-    genesis_digest: str
-    storage_error: str | None  # why the peer cannot write to its disk
-
-
-class _ErrorDetail(Struct):
-    code: str
-    message: str
-
-
-class _ErrorBody(Struct):
-    error: _ErrorDetail
 
 
 def format_api_url(api_port: int) -> str:
@@ -213,7 +187,7 @@ class Client:
 
     def submit_removals(self, removals: Sequence[Removal]) -> None:
         """Submit removals that the operator has signed. A later decision applies them."""
-        body = msgspec.json.encode({"removals": removals})
+        body = msgspec.json.encode(MembershipRequest(list(removals)))
         self._send_request("POST", "/v1/membership", {}, body)
 
     def get_metrics(self) -> str:
@@ -239,7 +213,7 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             raise PeerUnreachableError(f"no response from {self.api_url}: {error}") from error
         if response.status >= HTTPStatus.MULTIPLE_CHOICES:
-            detail = self._parse_response(content, msgspec.json.Decoder(_ErrorBody).decode).error
+            detail = self._parse_response(content, msgspec.json.Decoder(ErrorBody).decode).error
             error_type = _ERROR_TYPES.get(detail.code, ApiError)
             raise error_type(response.status, detail.code, detail.message)
         return response.status, content

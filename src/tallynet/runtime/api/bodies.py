@@ -1,4 +1,4 @@
-"""The JSON bodies of the HTTP API, other than `RoundRecord`."""
+"""The JSON bodies of the HTTP API, other than `RoundRecord`. The client shares them."""
 
 from typing import Literal
 
@@ -20,10 +20,10 @@ class PeerStatus(Status, frozen=True):
     class_count: int
     task_digest: str
     genesis_digest: str
-    storage_error: str | None
+    storage_error: str | None  # why the peer cannot write to its disk
 
 
-class Acknowledgement(Struct):
+class Acknowledgement(Struct, frozen=True):
     """The vector is in the round's final tally, unless this attempt is recorded as aborted."""
 
     round: int
