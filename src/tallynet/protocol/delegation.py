@@ -13,6 +13,7 @@ from tallynet.protocol.genesis import Member
 from tallynet.protocol.layout import Cell
 from tallynet.protocol.partition import get_uplink_kbps, is_thin
 from tallynet.protocol.registry import Registry
+from tallynet.protocol.uplink_meter import MAX_KBPS
 
 # Above this mean size, one more copy of a vote costs more than batching its fragments saves.
 MAX_BATCHED_SLICE_BYTES = 1_000
@@ -28,24 +29,27 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (is_thin(member) or not member.accepts_inbound)
 
 
-@lru_cache(maxsize=512)
+@lru_cache(maxsize=8)
 def assign_delegates(registry: Registry, cell: Cell, leader: int) -> Mapping[int, int]:
     """Return the delegate of each voter that has one.
 
     Each voter, slowest first, gets the holder that would finish sending its votes first, unless
-    that takes longer than sending its own. The leader has enough to send, and gets none.
+    that takes longer than sending its own. The leader has enough to send, and gets none. Of equally
+    loaded holders the weakest is taken, since the strongest relay the labels.
     """
     members = registry.members
-    holders = [holder for holder in cell.holders if holder != leader] or [leader]
-    # (seconds per unit of vote size if it takes one more vote, slot, votes including its own)
-    heap = [(2 / get_uplink_kbps(members[holder]), slot, 1) for slot, holder in enumerate(holders)]
+
+    def get_rate(peer: int) -> int:
+        return min(get_uplink_kbps(members[peer]), MAX_KBPS)  # no higher hint can be checked
+
+    holders = [holder for holder in reversed(cell.holders) if holder != leader] or [leader]
+    # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
+    heap = [(2 / get_rate(holder), position, 1) for position, holder in enumerate(holders)]
     heapq.heapify(heap)
     delegates: dict[int, int] = {}
     for voter in reversed(cell.holders + cell.other_voters):
-        duration, slot, vote_count = heap[0]
-        member = members[voter]
-        if needs_delegate(member, cell) or duration <= 1 / get_uplink_kbps(member):
-            delegates[voter] = holder = holders[slot]
-            duration = (vote_count + 2) / get_uplink_kbps(members[holder])
-            heapq.heapreplace(heap, (duration, slot, vote_count + 1))
+        duration, position, vote_count = heap[0]
+        if needs_delegate(members[voter], cell) or duration <= 1 / get_rate(voter):
+            delegates[voter] = holder = holders[position]
+            heapq.heapreplace(heap, ((vote_count + 2) / get_rate(holder), position, vote_count + 1))
     return delegates

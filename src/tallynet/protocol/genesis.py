@@ -35,7 +35,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     merge_radix: int = 32
     gather_radix: int = 64
     relay_fanout: int = 6
-    relay_chunk_bytes: int = 8_000
+    relay_chunk_bytes: int = 4_000
 
     def __post_init__(self) -> None:
         limits = {

@@ -21,7 +21,7 @@ from tallynet.protocol.messages import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.serialization import RemoteProtocolError
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
-PARTIAL_REPLY_DELAY = 0.08
+PARTIAL_REPLY_DELAY = 0.04
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
 PROGRESS_REPLY_DELAY = 1.0
