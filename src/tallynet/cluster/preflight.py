@@ -53,7 +53,7 @@ def _check_addresses(peer_directory: Path) -> None:
     member = config.member
     _check_address(member.index, "api_port", LOOPBACK_HOST, config.api_port)
     if member.accepts_inbound:
-        _check_address(member.index, "port", member.host, member.port)
+        _check_address(member.index, "port", member.host, config.listen_port or member.port)
 
 
 def _check_address(peer_index: int, port_name: str, host: str, port: int) -> None:

@@ -34,6 +34,8 @@ class PeerConfig(Struct, frozen=True, kw_only=True):
     member: Member
     api_port: Annotated[int, Meta(ge=1, le=65_535)]
     api_token: Annotated[str, Meta(min_length=1)]
+    # Set if a router or a proxy forwards `member.port` to another port of this peer.
+    listen_port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
 
 
 class _Versioned(Struct):

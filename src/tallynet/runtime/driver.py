@@ -73,7 +73,7 @@ class Driver:
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
-        await self.transport.start()
+        await self.transport.start(self.directory.config.listen_port)
         if contacts := self.directory.contacts:
             self._contact_task = start_background_task(
                 ping_contacts(self.peer, self.transport, contacts)

@@ -94,17 +94,18 @@ class Transport:
         self._eviction_timer: asyncio.TimerHandle | None = None
         self._is_suspended = False
 
-    async def start(self) -> None:
+    async def start(self, listen_port: int | None = None) -> None:
         member = self.authenticator.member
+        port = listen_port or member.port
         try:
             self._source = Source(await resolve_host(member.host), member.accepts_inbound)
             if member.accepts_inbound:
                 self._server = await asyncio.get_running_loop().create_server(
-                    lambda: Connection(self), member.host, member.port, backlog=LISTEN_BACKLOG
+                    lambda: Connection(self), member.host, port, backlog=LISTEN_BACKLOG
                 )
         except (OSError, UnicodeError) as error:
             raise OperatorError(
-                f"peer {member.index} cannot listen on {member.host}:{member.port}: {error}"
+                f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
             ) from error
         if not member.accepts_inbound:
             monitor = PathMonitor(
