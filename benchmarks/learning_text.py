@@ -3,6 +3,8 @@
 The text is that of Debian's packages fortunes and fortunes-{cs,de,es,it,pl,ru}. A random 20% of
 the distinct quotations is public. Each peer holds a consecutive share of one language's other
 quotations, and thus its own topics; a random 10% of that share is held out.
+
+The table of absent languages is computed in this process, with the exact tally.
 """
 
 import contextlib
@@ -18,9 +20,13 @@ import numpy as np
 
 from tallynet.learning.checkpoint import restore_checkpoint
 from tallynet.learning.count_model import CountModel
+from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples, concatenate_examples
-from tallynet.learning.text import Vocabulary, read_messages, split_words
+from tallynet.learning.task import Task
+from tallynet.learning.text import MARKERS, Vocabulary, read_messages, split_words
 from tallynet.learning.text_task import read_text_task
+from tallynet.tally.histogram import count_votes
+from tallynet.tally.vector import ABSTAIN
 
 LANGUAGE_DIRECTORIES = {"en": "."} | {code: code for code in ("cs", "de", "es", "it", "pl", "ru")}
 TALLYNET = [sys.executable, "-m", "tallynet"]
@@ -84,15 +90,15 @@ def train_peers(peer_count: int, round_count: int) -> None:
             raise click.ClickException("a learner failed")
 
 
-def print_accuracies(languages: list[str]) -> None:
-    task = read_text_task(Path("shared.task"))
+def read_examples(task: Task, name: str, peer_count: int) -> list[Examples]:
     vocabulary = Vocabulary(task.class_names)
+    paths = (Path(f"{name}-{index}.txt") for index in range(peer_count))
+    return [vocabulary.encode_examples(read_messages([path])) for path in paths]
 
-    def read_examples(name: str) -> list[Examples]:
-        paths = (Path(f"{name}-{index}.txt") for index in range(len(languages)))
-        return [vocabulary.encode_examples(read_messages([path])) for path in paths]
 
-    private, tests = read_examples("private"), read_examples("test")
+def print_accuracies(
+    task: Task, languages: list[str], private: list[Examples], tests: list[Examples]
+) -> None:
     centralized = CountModel(task.class_count, concatenate_examples(private))
     global_test = concatenate_examples(tests)
     rows: dict[str, list[list[float]]] = {}
@@ -115,6 +121,50 @@ def print_accuracies(languages: list[str]) -> None:
     click.echo("test    local voting centralized (top-1, %)")
     for name, values in rows.items():
         click.echo(f"{name:6}" + "".join(f"{100 * mean:7.2f}" for mean in np.mean(values, axis=0)))
+
+
+def classify_words(class_count: int, languages: list[str], private: list[Examples]) -> Array:
+    """Return whether each language (row) has each word (column).
+
+    It has a word that it uses at least a tenth as often as the language that uses it most.
+    """
+    counts = np.array(
+        [np.bincount(examples.targets, minlength=class_count) for examples in private]
+    )
+    totals = np.array(
+        [counts[np.isin(languages, code)].sum(axis=0) for code in LANGUAGE_DIRECTORIES]
+    )
+    frequencies = totals / totals.sum(axis=1, keepdims=True)
+    has_word = frequencies >= 0.1 * frequencies.max(axis=0)
+    has_word[:, : len(MARKERS)] = True
+    return np.asarray(has_word)
+
+
+def print_absences(
+    task: Task, languages: list[str], private: list[Examples], tests: list[Examples]
+) -> None:
+    """A probe belongs to a language if no other language has both of its words."""
+    has_word = classify_words(task.class_count, languages, private)
+    probes = task.select_probes(1)
+    has_probe = has_word[:, probes].all(axis=2)
+    has_probe &= has_probe.sum(axis=0) == 1
+    models = [CountModel(task.class_count, examples) for examples in private]
+    votes = np.stack([model.predict_vote(probes) for model in models])
+    click.echo("absent  foreign labels, % of its probes / own top-1, %: before, absent, returned")
+    for row, language in enumerate(LANGUAGE_DIRECTORIES):
+        is_absent = np.isin(languages, language)
+        columns = []
+        for phase_votes in (votes, votes[~is_absent], votes):
+            labels = count_votes(phase_votes, 0).compute_labels()
+            is_foreign = (labels != ABSTAIN) & ~has_word[row, labels]
+            accuracies = []
+            for index in np.flatnonzero(is_absent):
+                models[index].distill_labels(probes, labels)
+                words = models[index].predict_words(tests[index].contexts)
+                accuracies.append(np.mean(words == tests[index].targets))
+            foreign_share = is_foreign[has_probe[row]].mean()
+            columns.append(f"{100 * foreign_share:6.1f} /{100 * np.mean(accuracies):6.2f}")
+        click.echo(f"{language:6}" + "".join(columns))
 
 
 @click.command()
@@ -146,7 +196,10 @@ def main(
         click.echo(task_options, nl=False)
         with run_network(len(languages), first_port, task_options):
             train_peers(len(languages), round_count)
-        print_accuracies(languages)
+        task = read_text_task(Path("shared.task"))
+        private, tests = (read_examples(task, name, len(languages)) for name in ("private", "test"))
+        print_accuracies(task, languages, private, tests)
+        print_absences(task, languages, private, tests)
 
 
 if __name__ == "__main__":
