@@ -76,13 +76,21 @@ def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, 
     assert set(re.findall(r'(?:src|href)="(.{5})', page)) == {"data:"}
 
 
-def test_killed_phones_resume_and_the_audit_passes(start_demo, tmp_path):
-    options = "--peers 4 --rounds 3 --kill-in-round 2 --rotation-percent 10 --vote-on-every-probe"
+@pytest.mark.parametrize(("kill_round", "partition_round"), [(1, 2), (2, 1)])
+def test_phones_resume_after_faults_and_the_audits_pass(
+    start_demo, tmp_path, kill_round, partition_round
+):
+    faults = f"--kill-in-round {kill_round} --partition-in-round {partition_round}"
+    options = f"--peers 4 --rounds 3 {faults} --rotation-percent 10 --vote-on-every-probe"
     report = read_report(start_demo(options), tmp_path)
     assert (report["rotation_count"], report["votes_on_every_probe"]) == (5000, True)
-    assert len(report["fault"]["killed_peers"]) == 1
-    assert "Round 2 has no mismatch" in report["fault"]["audit_output"]
-    assert [summary["participant_count"] for summary in report["rounds"][:2]] == [4, 3]
+    actual_rounds = {fault["kind"]: fault["round"] for fault in report["faults"]}
+    assert actual_rounds == {"kill": kill_round, "partition": partition_round}
+    page = (tmp_path / "tallynet-demo/report.html").read_text()
+    for fault in report["faults"]:
+        assert len(fault["peers"]) == 1
+        assert f"Round {fault['round']} has no mismatch" in page
+    assert [summary["participant_count"] for summary in report["rounds"][:2]] == [3, 3]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
@@ -116,6 +124,7 @@ def test_failure_of_one_process_stops_all_and_names_it(start_demo, tmp_path, pos
     [
         ("--rounds 2 --kill-in-round 3", "--kill-in-round is 3; expected 1 to 2"),
         ("--peers 3 --kill-in-round 1", "--kill-in-round needs --peers 4 or more"),
+        ("--kill-in-round 2 --partition-in-round 2", "round 2 has two faults"),
         ("--peers 0", "0 is not in the range"),
     ],
 )

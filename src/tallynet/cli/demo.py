@@ -30,9 +30,15 @@ MINIMUM_FAULT_PEER_COUNT = 4
 @rotation_option
 @click.option(
     "--kill-in-round",
-    "fault_round",
+    "kill_round",
     type=click.IntRange(min=1),
     help="Kill 30% of the phones during this round, restart them after it, and audit it.",
+)
+@click.option(
+    "--partition-in-round",
+    "partition_round",
+    type=click.IntRange(min=1),
+    help="Cut off 30% of the phones during this round, heal the network after it, and audit it.",
 )
 def demo(
     peer_count: int,
@@ -41,24 +47,23 @@ def demo(
     seed: int,
     votes_on_every_probe: bool,
     rotation_percent: int,
-    fault_round: int | None,
+    kill_round: int | None,
+    partition_round: int | None,
 ) -> None:
     """Train next-word models on synthetic text with real peer processes, and write a report."""
     # Matplotlib is slow to import, and `tallynet --help` imports this module.
     from tallynet.report.writer import write_report
 
-    if fault_round is not None and fault_round > round_count:
-        raise click.UsageError(f"--kill-in-round is {fault_round}; expected 1 to {round_count}.")
-    if fault_round is not None and peer_count < MINIMUM_FAULT_PEER_COUNT:
-        raise click.UsageError(f"--kill-in-round needs --peers {MINIMUM_FAULT_PEER_COUNT} or more.")
     scenario = Scenario(
         peer_count=peer_count,
         round_count=round_count,
         seed=seed,
         rotation_percent=rotation_percent,
         votes_on_every_probe=votes_on_every_probe,
-        fault_round=fault_round,
+        kill_round=kill_round,
+        partition_round=partition_round,
     )
+    _check_faults(scenario)
     log_directory = output_directory / "logs"
     log_directory.mkdir(parents=True, exist_ok=True)
 
@@ -77,12 +82,22 @@ def demo(
     click.echo(f"Report: {page_path}")
 
 
+def _check_faults(scenario: Scenario) -> None:
+    if scenario.kill_round is not None and scenario.kill_round == scenario.partition_round:
+        raise click.UsageError(f"round {scenario.kill_round} has two faults; expected at most one.")
+    for round_number, kind in scenario.faults.items():
+        option, round_count = f"--{kind}-in-round", scenario.round_count
+        if round_number > round_count:
+            raise click.UsageError(f"{option} is {round_number}; expected 1 to {round_count}.")
+        if scenario.peer_count < MINIMUM_FAULT_PEER_COUNT:
+            raise click.UsageError(f"{option} needs --peers {MINIMUM_FAULT_PEER_COUNT} or more.")
+
+
 def _print_summary(report: Report) -> None:
     table = Table("top-1 accuracy", *report.accuracy["voting"], box=None)
     for method, accuracy in report.accuracy.items():
         table.add_row(method.replace("_", " "), *(f"{value:.1%}" for value in accuracy.values()))
     Console().print(table)
-    if report.fault is not None:
-        indices = ", ".join(map(str, report.fault.killed_peers))
-        click.echo(f"Killed peers {indices} in round {report.fault.round}. tallynet audit:")
-        click.echo(report.fault.audit_output, nl=False)
+    for fault in report.faults:
+        click.echo(f"{fault.format_description()} tallynet audit:")
+        click.echo(fault.audit_output, nl=False)

@@ -2,11 +2,12 @@
 
 from msgspec import Struct
 
+from tallynet.client import Acknowledgement
 from tallynet.learning.evaluation import PhoneAccuracy
 
 
 class VoteAcknowledged(Struct, frozen=True, tag=True):
-    round: int
+    acknowledgement: Acknowledgement
 
 
 class RoundCompleted(Struct, frozen=True, tag=True):

@@ -1,10 +1,11 @@
 """Start, observe and stop the learner processes."""
 
+import contextlib
 import os
 import selectors
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -31,7 +32,9 @@ class LearnerProcesses:
     def is_running(self) -> bool:
         return bool(self._processes)
 
-    def start_learners(self, indices: Iterable[int], is_restart: bool = False) -> None:
+    def start_learners(self, indices: Iterable[int], last_fault_round: int = 0) -> None:
+        """Start learners that wait for `release_learners` before each later round with a fault."""
+        gated_rounds = [number for number in self._scenario.faults if number > last_fault_round]
         for index in indices:
             config = PhoneConfig(
                 self._scenario,
@@ -39,14 +42,14 @@ class LearnerProcesses:
                 str(self._cluster.get_peer_directory(self._cluster.peers[index])),
                 str(self._public_data_path),
                 str(self._cluster.directory / f"checkpoint-{index:04}.npz"),
-                is_restart,
+                gated_rounds,
             )
             arguments = ["-P", "-m", "tallynet.demo.phone", msgspec.json.encode(config).decode()]
             with defer_interruption(), self._get_log_path(index).open("ab") as log:
                 process = self._processes[index] = subprocess.Popen(
                     [sys.executable, *arguments],
                     bufsize=0,  # a buffer could hold a line that the selector does not report
-                    stdin=subprocess.DEVNULL,
+                    stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,
                     stderr=log,
                     env=os.environ | {"OMP_NUM_THREADS": "1"},  # a BLAS thread pool only costs time
@@ -55,14 +58,32 @@ class LearnerProcesses:
                 assert process.stdout is not None
                 self._selector.register(process.stdout, selectors.EVENT_READ, index)
 
+    def release_learners(self, indices: Iterable[int]) -> None:
+        for index in indices:
+            stdin = self._processes[index].stdin
+            assert stdin is not None
+            with contextlib.suppress(BrokenPipeError):  # `read_events` reports the failure
+                stdin.write(b"\n")
+
     def read_events(self, timeout_seconds: float) -> list[Event]:
         """Return up to one event per learner. Raise OperatorError if a learner has failed."""
-        return list(self._iterate_events(timeout_seconds))
+        events = []
+        for key, _ in self._selector.select(timeout_seconds):
+            stdout = self._processes[key.data].stdout
+            assert stdout is not None
+            if line := stdout.readline():
+                events.append(_EVENT_DECODER.decode(line))
+            elif exit_code := self._reap_process(key.data):
+                raise OperatorError(
+                    f"the learner of phone {key.data} exited with status {exit_code}; "
+                    f"see {self._get_log_path(key.data)}"
+                )
+        return events
 
     def kill_learners(self, indices: Iterable[int]) -> list[Event]:
         """Send SIGKILL, and return the events that the learners had reported before it."""
         events = []
-        for index in self._processes.keys() & set(indices):
+        for index in indices:
             process = self._processes[index]
             process.kill()
             assert process.stdout is not None
@@ -77,22 +98,11 @@ class LearnerProcesses:
                 self._reap_process(index)
             self._selector.close()
 
-    def _iterate_events(self, timeout_seconds: float) -> Iterator[Event]:
-        for key, _ in self._selector.select(timeout_seconds):
-            stdout = self._processes[key.data].stdout
-            assert stdout is not None
-            if line := stdout.readline():
-                yield _EVENT_DECODER.decode(line)
-            elif exit_code := self._reap_process(key.data):
-                raise OperatorError(
-                    f"the learner of phone {key.data} exited with status {exit_code}; "
-                    f"see {self._get_log_path(key.data)}"
-                )
-
     def _reap_process(self, index: int) -> int:
         process = self._processes.pop(index)
-        assert process.stdout is not None
+        assert process.stdin is not None and process.stdout is not None
         self._selector.unregister(process.stdout)
+        process.stdin.close()
         process.stdout.close()
         return process.wait()
 

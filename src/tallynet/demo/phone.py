@@ -1,7 +1,6 @@
 """The learner process of one phone: the only process that holds this phone's private text."""
 
 import sys
-import time
 from pathlib import Path
 
 import msgspec
@@ -13,7 +12,6 @@ from tallynet.demo.scenario import Scenario
 from tallynet.errors import OperatorError
 from tallynet.learning.count_model import CountModel
 from tallynet.learning.evaluation import PhoneEvaluator
-from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT, SyntheticCorpus
 from tallynet.learning.task import Task
@@ -29,7 +27,7 @@ class PhoneConfig(msgspec.Struct, frozen=True):
     peer_directory: str
     public_data_path: str
     checkpoint_path: str
-    is_restart: bool
+    gated_rounds: list[int]  # each one starts once a line arrives on the standard input
 
 
 def write_public_data(path: Path, task: Task, global_test: Examples) -> None:
@@ -64,29 +62,23 @@ def run_phone(config: PhoneConfig) -> None:
         client,
         config.checkpoint_path,
         timeout_seconds=TIMEOUT_SECONDS,
-        report_acknowledgement=lambda vote: _emit_event(VoteAcknowledged(vote.round)),
+        report_acknowledgement=lambda vote: _emit_event(VoteAcknowledged(vote)),
     )
-
-    def report_round(labels: Array, seconds_to_labels: float | None) -> None:
-        digest = compute_vector_digest(labels).hex()
-        local = evaluator.measure_accuracy(model.predict_local_words)
-        voting = evaluator.measure_accuracy(model.predict_words)
-        _emit_event(
-            RoundCompleted(index, loop.completed_round, digest, seconds_to_labels, local, voting)
-        )
-
-    if loop.completed_round:  # the process may have been killed between checkpoint and report
-        model.set_examples(scenario.select_typed_examples(examples, loop.completed_round))
-        report_round(client.get_labels(loop.completed_round, TIMEOUT_SECONDS), None)
-    # One of the phones to be killed withholds its vote. The round waits for its reachable peer,
-    # so it cannot become final before the kill.
-    withholds_vote = not config.is_restart and index in scenario.select_killed_indices()[:1]
-    while loop.completed_round < scenario.round_count:
-        if withholds_vote and loop.completed_round + 1 == scenario.fault_round:
-            time.sleep(TIMEOUT_SECONDS)
-        model.set_examples(scenario.select_typed_examples(examples, loop.completed_round + 1))
+    while (round_number := loop.completed_round + 1) <= scenario.round_count:
+        if round_number in config.gated_rounds:
+            sys.stdin.readline()
+        model.set_examples(scenario.select_typed_examples(examples, round_number))
         outcome = loop.run_round()
-        report_round(outcome.labels, outcome.seconds_to_labels)
+        _emit_event(
+            RoundCompleted(
+                phone_index=index,
+                round=round_number,
+                labels_digest=compute_vector_digest(outcome.labels).hex(),
+                seconds_to_labels=outcome.seconds_to_labels,
+                local_accuracy=evaluator.measure_accuracy(model.predict_local_words),
+                voting_accuracy=evaluator.measure_accuracy(model.predict_words),
+            )
+        )
 
 
 if __name__ == "__main__":

@@ -1,37 +1,33 @@
 """One demo run: create a temporary network, train on it, and summarize the results."""
 
 import contextlib
-import errno
-import random
-import socket
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from operator import attrgetter
 from pathlib import Path
 
 import psutil
 
-from tallynet.cluster.creation import create_cluster
+from tallynet.client import Acknowledgement
+from tallynet.cluster.documents import encode_document
 from tallynet.cluster.launcher import StartProgress, run_cluster
 from tallynet.cluster.manifest import LOGS_NAME, Cluster
 from tallynet.cluster.preflight import MEMORY_BYTES_PER_PEER
-from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signals import interrupt_on_termination
-from tallynet.demo.phone import TIMEOUT_SECONDS, write_public_data
+from tallynet.demo.network import create_network
+from tallynet.demo.phone import write_public_data
+from tallynet.demo.proxy import run_proxies
 from tallynet.demo.scenario import Scenario
 from tallynet.demo.summary import summarize_rounds
 from tallynet.demo.supervisor import Supervisor
 from tallynet.errors import OperatorError
 from tallynet.learning.evaluation import generate_global_test
-from tallynet.learning.synthetic import LANGUAGE_NAMES, SyntheticCorpus, assign_language
-from tallynet.learning.task import Task
-from tallynet.protocol.genesis import Settings
+from tallynet.learning.synthetic import SyntheticCorpus
 from tallynet.report.results import FaultSummary, Report
 
 MEMORY_BYTES_PER_LEARNER = 48 * 2**20
-# Below the ephemeral range, so that no outbound connection takes a port before its peer listens.
-PORT_RANGE = range(12_000, 20_000)
 
 # The arguments are the name of a phase, its completed steps and its total steps.
 ProgressCallback = Callable[[str, int, int], None]
@@ -45,26 +41,27 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
     with interrupt_on_termination(), tempfile.TemporaryDirectory(prefix="tallynet-") as directory:
         public_data_path = Path(directory, "public.npz")
         write_public_data(public_data_path, task, generate_global_test(corpus, peer_count))
-        cluster = _create_network(Path(directory, "cluster"), peer_count, task)
+        cluster, routes = create_network(Path(directory, "cluster"), scenario, task)
 
         def report_start(progress: StartProgress) -> None:
             report_progress("peers", progress.ready_count, peer_count)
 
         with (
             _redirect_logs(cluster, log_directory),
+            run_proxies(routes) as proxies,
             run_cluster(cluster, report_progress=report_start),
         ):
-            supervisor = Supervisor(scenario, cluster, public_data_path)
+            supervisor = Supervisor(scenario, cluster, proxies, public_data_path)
             supervisor.run_rounds(
                 lambda count: report_progress("rounds", count // peer_count, round_count)
             )
             traffic = supervisor.traffic.compute_means(round_count)
             client = cluster.peers[0].create_client()
             records = [client.get_record(number) for number in range(1, round_count + 1)]
-            fault = None
-            if scenario.fault_round is not None:
-                audit_output = _run_audit(cluster, scenario.fault_round)
-                fault = FaultSummary(scenario.fault_round, supervisor.killed_indices, audit_output)
+            faults = [
+                _audit_fault(cluster, scenario, number, supervisor.acknowledgements[number])
+                for number in sorted(scenario.faults)
+            ]
     rounds, language_accuracy = summarize_rounds(scenario, records, supervisor.completions)
     return Report(
         peer_count=peer_count,
@@ -77,7 +74,7 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
         accuracy=rounds[-1].accuracy,
         language_accuracy=language_accuracy,
         traffic=traffic,
-        fault=fault,
+        faults=faults,
     )
 
 
@@ -102,44 +99,20 @@ def _check_memory(peer_count: int) -> None:
         )
 
 
-def _create_network(directory: Path, peer_count: int, task: Task) -> Cluster:
-    ports = _find_free_ports(2 * peer_count)
-    roster = [
-        RosterEntry(LOOPBACK_HOST, ports.pop(), ports.pop(), cohort=LANGUAGE_NAMES[language])
-        for language in map(assign_language, range(peer_count))
-    ]
-    settings = Settings(
-        probe_count=task.probe_count,
-        class_count=task.class_count,
-        task_digest=task.compute_digest(),
-        # All phones share this machine's cores, so the last one may vote long after the first.
-        straggler_timeout_seconds=TIMEOUT_SECONDS / 2,
-    )
-    return create_cluster(directory, roster, settings)
-
-
-def _find_free_ports(port_count: int) -> list[int]:
-    ports = []
-    for port in random.sample(PORT_RANGE, len(PORT_RANGE)):
-        try:
-            socket.create_server((LOOPBACK_HOST, port)).close()
-        except OSError as error:
-            if error.errno != errno.EADDRINUSE:
-                raise
-        else:
-            ports.append(port)
-        if len(ports) == port_count:
-            return ports
-    raise OperatorError(
-        f"the demo needs {port_count} free ports from {PORT_RANGE[0]} to {PORT_RANGE[-1]}"
-    )
-
-
-def _run_audit(cluster: Cluster, round_number: int) -> str:
+def _audit_fault(
+    cluster: Cluster, scenario: Scenario, round_number: int, votes: Iterable[Acknowledgement]
+) -> FaultSummary:
+    """Audit the round, and the votes that the faulty peers had acknowledged."""
+    indices = scenario.select_faulty_indices()
     arguments = ["audit", str(cluster.directory), "--round", str(round_number)]
+    for vote in sorted((vote for vote in votes if vote.peer in indices), key=attrgetter("peer")):
+        path = cluster.directory / f"acknowledgement-{vote.round}-{vote.attempt}-{vote.peer}.json"
+        path.write_bytes(encode_document(vote))
+        arguments += ["--acknowledgement", str(path)]
     result = subprocess.run(
         [sys.executable, "-P", "-m", "tallynet", *arguments], capture_output=True, text=True
     )
     if result.returncode:
         raise OperatorError(f"the audit of round {round_number} failed: {result.stderr.strip()}")
-    return result.stdout
+    kind = scenario.faults[round_number]
+    return FaultSummary(round=round_number, kind=kind, peers=indices, audit_output=result.stdout)

@@ -5,8 +5,9 @@ import random
 from msgspec import Struct
 
 from tallynet.learning.next_word import Examples
+from tallynet.report.results import FaultKind
 
-KILLED_PERCENT = 30
+FAULTY_PERCENT = 30
 
 
 class Scenario(Struct, frozen=True, kw_only=True):
@@ -15,11 +16,22 @@ class Scenario(Struct, frozen=True, kw_only=True):
     seed: int
     rotation_percent: int
     votes_on_every_probe: bool = False
-    fault_round: int | None = None  # the round in which 30% of the phones are killed
+    kill_round: int | None = None
+    partition_round: int | None = None
 
-    def select_killed_indices(self) -> list[int]:
-        killed_count = self.peer_count * KILLED_PERCENT // 100 if self.fault_round else 0
-        return sorted(random.Random(self.seed).sample(range(self.peer_count), killed_count))
+    @property
+    def faults(self) -> dict[int, FaultKind]:
+        """The kind of fault in each round that has one."""
+        rounds: dict[FaultKind, int | None] = {
+            "kill": self.kill_round,
+            "partition": self.partition_round,
+        }
+        return {number: kind for kind, number in rounds.items() if number is not None}
+
+    def select_faulty_indices(self) -> list[int]:
+        """Return the phones that each fault kills or cuts off."""
+        faulty_count = self.peer_count * FAULTY_PERCENT // 100
+        return sorted(random.Random(self.seed).sample(range(self.peer_count), faulty_count))
 
     def select_typed_examples(self, examples: Examples, round_number: int) -> Examples:
         """Return the part of a phone's text that it has typed before `round_number`."""

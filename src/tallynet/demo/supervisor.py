@@ -1,6 +1,8 @@
-"""Runs the learners on a started cluster, collects their reports and injects the fault.
+"""Runs the learners on a started cluster, collects their reports and injects the faults.
 
-It does not pace the rounds: only the phone that withholds its vote for the fault waits for it.
+It paces only the rounds with a fault. Such a round starts once all phones have completed the
+previous one, and one faulty phone withholds its vote until the fault is injected. The round waits
+for that phone's reachable peer, so it cannot become final before the fault.
 """
 
 import contextlib
@@ -10,11 +12,13 @@ from pathlib import Path
 
 import psutil
 
+from tallynet.client import Acknowledgement
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, find_peer_processes, stop_processes
 from tallynet.demo.events import Event, RoundCompleted, VoteAcknowledged
 from tallynet.demo.learners import LearnerProcesses
+from tallynet.demo.proxy import Proxies
 from tallynet.demo.scenario import Scenario
 from tallynet.demo.traffic import TrafficMeter
 from tallynet.errors import OperatorError
@@ -23,21 +27,25 @@ POLL_INTERVAL_SECONDS = 1.0
 
 
 class Supervisor:
-    def __init__(self, scenario: Scenario, cluster: Cluster, public_data_path: Path) -> None:
+    def __init__(
+        self, scenario: Scenario, cluster: Cluster, proxies: Proxies, public_data_path: Path
+    ) -> None:
         self.completions: defaultdict[int, dict[int, RoundCompleted]] = defaultdict(dict)
-        self.killed_indices: list[int] = []
+        self.acknowledgements: defaultdict[int, set[Acknowledgement]] = defaultdict(set)
         self.traffic = TrafficMeter(cluster)
         self._scenario = scenario
         self._cluster = cluster
+        self._proxies = proxies
+        self._faulty_indices = scenario.select_faulty_indices()
         self._learners = LearnerProcesses(scenario, cluster, public_data_path)
         self._peer_processes = dict(find_peer_processes(cluster))
         self._events: deque[Event] = deque()
-        self._is_restart_pending = False
 
     def run_rounds(self, report_progress: Callable[[int], None]) -> None:
         """Return once every phone has completed every round. Report the number of completions."""
         with contextlib.closing(self._learners):
             self._learners.start_learners(range(self._scenario.peer_count))
+            self._start_round(1)
             while self._learners.is_running:
                 try:
                     self._events += self._learners.read_events(POLL_INTERVAL_SECONDS)
@@ -51,30 +59,59 @@ class Supervisor:
                 report_progress(sum(map(len, self.completions.values())))
 
     def _handle_event(self, event: Event) -> None:
-        if isinstance(event, RoundCompleted):
-            self.completions[event.round].setdefault(event.phone_index, event)
-        if event.round != self._scenario.fault_round:
+        if isinstance(event, VoteAcknowledged):
+            round_number = event.acknowledgement.round
+            if not self.acknowledgements[round_number]:
+                self._inject_fault(round_number)
+            self.acknowledgements[round_number].add(event.acknowledgement)
             return
-        if isinstance(event, VoteAcknowledged) and not self.killed_indices:
-            self._kill_phones()
-        elif isinstance(event, RoundCompleted) and self._is_restart_pending:
-            self._restart_phones()
+        completions = self.completions[event.round]
+        if not completions:
+            self._repair_fault(event.round)
+        completions[event.phone_index] = event
+        if len(completions) == self._scenario.peer_count:
+            self._start_round(event.round + 1)
+
+    def _start_round(self, round_number: int) -> None:
+        if round_number in self._scenario.faults:
+            indices = set(range(self._scenario.peer_count))
+            self._learners.release_learners(indices - {self._faulty_indices[0]})
+
+    def _inject_fault(self, round_number: int) -> None:
+        match self._scenario.faults.get(round_number):
+            case "kill":
+                self._kill_phones()
+            case "partition":
+                self._proxies.cut_network()
+                self._learners.release_learners([self._faulty_indices[0]])
+
+    def _repair_fault(self, round_number: int) -> None:
+        match self._scenario.faults.get(round_number):
+            case "kill":
+                self._restart_phones(round_number)
+            case "partition":
+                self._check_minority(round_number)
+                self._proxies.heal_network()
 
     def _kill_phones(self) -> None:
-        self.killed_indices = self._scenario.select_killed_indices()
-        self._events += self._learners.kill_learners(self.killed_indices)
-        self.traffic.record_before_restart(self._cluster.select_peers(self.killed_indices))
-        processes = [self._peer_processes.pop(index) for index in self.killed_indices]
+        self._events += self._learners.kill_learners(self._faulty_indices)
+        self.traffic.record_before_restart(self._cluster.select_peers(self._faulty_indices))
+        processes = [self._peer_processes.pop(index) for index in self._faulty_indices]
         for process in processes:
             process.kill()
         stop_processes(processes, STOP_TIMEOUT_SECONDS)
-        self._is_restart_pending = True
 
-    def _restart_phones(self) -> None:
-        self._is_restart_pending = False
-        start_cluster(self._cluster.select_peers(self.killed_indices))
+    def _restart_phones(self, round_number: int) -> None:
+        start_cluster(self._cluster.select_peers(self._faulty_indices))
         self._peer_processes = dict(find_peer_processes(self._cluster)) | self._peer_processes
-        self._learners.start_learners(self.killed_indices, is_restart=True)
+        self._learners.start_learners(self._faulty_indices, last_fault_round=round_number)
+
+    def _check_minority(self, round_number: int) -> None:
+        for peer in self._cluster.select_peers(self._faulty_indices).peers:
+            if peer.create_client().get_status().last_final_round >= round_number:
+                raise OperatorError(
+                    f"peer {peer.index} reports round {round_number} as final while it is cut off"
+                )
 
     def _check_peers(self) -> None:
         for index, process in self._peer_processes.items():

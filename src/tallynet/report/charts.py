@@ -59,6 +59,10 @@ def _plot_participation(axes: Axes, report: Report) -> None:
     counts = [summary.participant_count for summary in report.rounds]
     axes.bar(rounds, counts, color=PRIMARY_COLOR, label="Participants")
     axes.axhline(report.peer_count, color="black", linestyle=":", label="Registered")
+    for fault in report.faults:
+        axes.text(
+            fault.round, 0, f" {fault.kind}", color="white", rotation=90, ha="center", va="bottom"
+        )
     axes.yaxis.set_major_locator(MaxNLocator(integer=True))
     axes.set(xlabel="round", ylabel="peers")
 

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 Method = Literal["local_only", "voting", "centralized"]
+FaultKind = Literal["kill", "partition"]
 # Held-out top-1 fractions by method, then by test or by language.
 Accuracies = dict[Method, dict[str, float]]
 
@@ -27,10 +28,23 @@ class PeerTraffic(Struct, frozen=True):
     received_bytes: float
 
 
-class FaultSummary(Struct, frozen=True):
+class FaultSummary(Struct, frozen=True, kw_only=True):
     round: int
-    killed_peers: list[int]
+    kind: FaultKind
+    peers: list[int]  # killed or cut off
     audit_output: str
+
+    def format_description(self) -> str:
+        peers = ", ".join(map(str, self.peers))
+        if self.kind == "kill":
+            return (
+                f"Peers {peers} and their learners got SIGKILL during round {self.round}, "
+                "and restarted once it was final."
+            )
+        return (
+            f"Peers {peers} were cut off during round {self.round}. The network healed once the "
+            "others had finalized it; no cut-off peer had."
+        )
 
 
 class Report(Struct, frozen=True, kw_only=True):
@@ -44,4 +58,4 @@ class Report(Struct, frozen=True, kw_only=True):
     accuracy: Accuracies  # after the last round
     language_accuracy: Accuracies  # after the last round
     traffic: list[PeerTraffic]
-    fault: FaultSummary | None
+    faults: list[FaultSummary]

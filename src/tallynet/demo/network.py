@@ -1,0 +1,76 @@
+"""Creates the demo's network on free loopback ports."""
+
+import errno
+import random
+import socket
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tallynet.cluster.creation import create_cluster
+from tallynet.cluster.documents import write_document
+from tallynet.cluster.manifest import Cluster
+from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
+from tallynet.demo.phone import TIMEOUT_SECONDS
+from tallynet.demo.proxy import Route
+from tallynet.demo.scenario import Scenario
+from tallynet.errors import OperatorError
+from tallynet.learning.synthetic import LANGUAGE_NAMES, assign_language
+from tallynet.learning.task import Task
+from tallynet.protocol.genesis import Settings
+from tallynet.runtime.directory import CONFIG_NAME, load_peer_config
+
+MINORITY_HOST = "127.0.0.2"  # of the peers that a partition cuts off
+# Below the ephemeral range, so that no outbound connection takes a port before its peer listens.
+PORT_RANGE = range(12_000, 20_000)
+
+
+def create_network(directory: Path, scenario: Scenario, task: Task) -> tuple[Cluster, list[Route]]:
+    """Return the cluster, and the proxies that it needs: none unless there is a partition."""
+    has_partition = scenario.partition_round is not None
+    minority = scenario.select_faulty_indices() if has_partition else []
+    ports = find_free_ports(3 * scenario.peer_count)
+    roster = [
+        RosterEntry(
+            host=MINORITY_HOST if index in minority else LOOPBACK_HOST,
+            port=ports.pop(),
+            api_port=ports.pop(),
+            cohort=LANGUAGE_NAMES[assign_language(index)],
+        )
+        for index in range(scenario.peer_count)
+    ]
+    settings = Settings(
+        probe_count=task.probe_count,
+        class_count=task.class_count,
+        task_digest=task.compute_digest(),
+        # All phones share this machine's cores, so the last one may vote long after the first.
+        straggler_timeout_seconds=TIMEOUT_SECONDS / 2,
+    )
+    cluster = create_cluster(directory, roster, settings)
+    proxied_peers = cluster.peers if has_partition else ()
+    routes = [_move_listener(cluster.get_peer_directory(p), ports.pop()) for p in proxied_peers]
+    return cluster, routes
+
+
+def _move_listener(peer_directory: Path, listen_port: int) -> Route:
+    """Make the peer listen on `listen_port`, so that a proxy can take its registered port."""
+    config = load_peer_config(peer_directory)
+    write_document(peer_directory / CONFIG_NAME, replace(config, listen_port=listen_port))
+    return Route(config.member.host, config.member.port, listen_port)
+
+
+def find_free_ports(port_count: int) -> list[int]:
+    ports = []
+    for port in random.sample(PORT_RANGE, len(PORT_RANGE)):
+        try:
+            socket.create_server((LOOPBACK_HOST, port)).close()
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+        else:
+            ports.append(port)
+        if len(ports) == port_count:
+            return ports
+    raise OperatorError(
+        f"the demo needs {port_count} free ports from {PORT_RANGE[0]} to {PORT_RANGE[-1]}"
+    )
