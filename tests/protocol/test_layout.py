@@ -108,12 +108,39 @@ def test_unreachable_peers_have_no_role_and_cells_stay_durable(seed):
         assert cell.required_fragment_count - len(cell.voters) * 3 // 10 >= cell.slice_count
 
 
+@pytest.mark.parametrize("height", [2, 16, 100, 1_000])
+def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
+    registry = build_registry(1_000)
+    layout = build_layout(registry)
+    graph = TaskGraph(DEFAULT_SETTINGS, layout)
+    leaders = {next(cell.iterate_leaders(height)) for cell in layout.cells}
+    leaders.add(next(layout.iterate_proposers(height)))
+    mergers = [
+        next(graph.iterate_executors(e.task, height)) for e in graph.list_tally_edges(0, 50_000)
+    ]
+    assert len(leaders) == len(layout.cells) + 1
+    assert {registry.members[peer].uplink_kbps for peer in leaders} == {5_000}
+    assert leaders.isdisjoint(mergers) and not any(map(layout.is_relay, leaders))
+    assert {sum(map(layout.is_relay, cell.voters)) for cell in layout.cells} == {20, 21}
+
+
+def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
+    registry = build_registry(1_000)
+    layout = build_layout(registry)
+    candidates = [list(islice(layout.iterate_node_candidates(node), 1, 5)) for node in range(166)]
+    substitutes = {peer for peers in candidates for peer in peers}
+    assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
+    assert not any(map(layout.is_relay, substitutes))
+    assert next(layout.iterate_proposers(2)) not in substitutes
+    assert max(Counter(peers[0] for peers in candidates).values()) == 2
+
+
 def test_cell_without_replacements_shrinks_to_its_minimum():
     registry = Registry(tuple(Member(index, b"", "", 0) for index in range(960)))
     holders = build_layout(registry).cells[0].holders
     layout = build_layout(registry, holders[:4])
     assert layout.has_enough_replacements()
-    assert layout.cells[0].holders[4:48] == holders[4:48]
+    assert layout.cells[0].holders[4:34] == holders[4:34]
     assert sorted(layout.cells[0].holders) == sorted(holders[4:])
     assert not build_layout(registry, holders[:5]).has_enough_replacements()
 
@@ -169,4 +196,4 @@ def test_layout_is_unchanged():
     cells = [(cell.holders, cell.other_voters, cell.slice_count) for cell in layout.cells]
     digest = hashlib.sha256(repr((cells, graph.tally_part_starts)).encode()).hexdigest()
     assert graph.root == Task(4, 0, 0)
-    assert digest[:16] == "963d1890ebfbcf35"
+    assert digest[:16] == "2774721ca15fd57e"

@@ -20,16 +20,17 @@ from tallynet.consensus.quorum import QuorumRule
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.partition import (
     NO_POSITION,
-    STRONG_HOLDER_PERCENT,
     Indices,
     Mask,
     Partition,
     count_required_fragments,
     mix_integers,
 )
-from tallynet.protocol.registry import compute_share
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
+PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
+# Strong peers that are tried for a lost relay before arbitrary holders, whose links are slower.
+RELAY_SUBSTITUTE_COUNT = 4
 ROOT_NODE = -1
 
 
@@ -44,6 +45,7 @@ class Cell:
     other_voters: tuple[int, ...]
     slice_count: int  # the slots below it hold data slices, and the others parity
     strong_count: int  # the holders of the slots below it are preferred for extra work
+    leader_count: int  # this many of the last strong slots are reserved for leaders
     voters: PeerSet  # holders included
     rule: QuorumRule
 
@@ -54,19 +56,29 @@ class Cell:
 
     def iterate_helpers(self, offset: int) -> Iterator[int]:
         """Yield every holder, alternating at first between strong ones and the others."""
-        strong = rotate_items(self.holders[: self.strong_count], offset)
-        others = rotate_items(self.holders[self.strong_count :], offset)
-        for pair in itertools.zip_longest(strong, others):
-            yield from (peer for peer in pair if peer is not None)
+        return self._alternate_holders(
+            rotate_items(self.holders[: self.strong_count], offset), offset
+        )
 
     def iterate_leaders(self, height: int) -> Iterator[int]:
-        yield from self.iterate_helpers(-1 - height // HEIGHTS_PER_ROTATION)
+        offset = -1 - height // HEIGHTS_PER_ROTATION
+        start = self.strong_count - self.leader_count
+        strong = itertools.chain(
+            rotate_items(self.holders[start : self.strong_count], offset),
+            rotate_items(self.holders[:start], offset),
+        )
+        yield from self._alternate_holders(strong, offset)
         yield from self.other_voters
 
     def iterate_slot_candidates(self, slot: int) -> Iterator[int]:
         """Yield the slot's holder, then the others, from a parity holder, which tallies nothing."""
         yield self.holders[slot]
         yield from rotate_items(self.holders, slot + self.slice_count)
+
+    def _alternate_holders(self, strong: Iterator[int], offset: int) -> Iterator[int]:
+        others = rotate_items(self.holders[self.strong_count :], offset)
+        for pair in itertools.zip_longest(strong, others):
+            yield from (peer for peer in pair if peer is not None)
 
 
 class LazyCells:
@@ -93,17 +105,25 @@ class LazyCells:
         partition, is_available = self._partition, self._is_available
         voters = partition.list_voters(index)
         is_preferred = is_available & partition.is_preferred_holder
-        strong_count = compute_share(partition.cell_holder_count, STRONG_HOLDER_PERCENT)
+        peers = _swap_unavailable(voters, partition.strong_slot_count, is_preferred)
         # A parity slot has no task, so its holder can change slots without a new connection.
-        peers = _swap_unavailable(voters, max(strong_count, partition.slice_count), is_preferred)
+        peers = _swap_unavailable(peers, partition.slice_count, is_preferred)
         peers = peers[np.lexsort((~is_preferred[peers], ~is_available[peers]))]
         holder_count = max(partition.minimum_holder_count, int(is_available[voters].sum()))
         holders = tuple(peers[: min(holder_count, partition.cell_holder_count)].tolist())
         # A cell never counts on a wiped holder, since an abort is always available instead.
         rule = QuorumRule(PeerSet.from_indices(holders), max(1, len(holders) // 10))
         others = tuple(itertools.filterfalse(set(holders).__contains__, voters.tolist()))
-        voter_set = rule.members | PeerSet.from_indices(others)
-        return Cell(index, holders, others, partition.slice_count, strong_count, voter_set, rule)
+        return Cell(
+            index,
+            holders,
+            others,
+            partition.slice_count,
+            partition.strong_slot_count,
+            partition.leader_slot_count,
+            rule.members | PeerSet.from_indices(others),
+            rule,
+        )
 
 
 class Layout:
@@ -116,14 +136,18 @@ class Layout:
         self.cells = LazyCells(partition, self._is_available)
 
         self._fanout = partition.relay_fanout
+        self._relay_count = (peer_count - 1) // self._fanout
         # The first positions are the workers and the inner nodes of the relay tree.
-        self._server_count = max(partition.worker_count, (peer_count - 1) // self._fanout)
+        self._server_count = max(partition.worker_count, self._relay_count)
         ranked = _swap_unavailable(partition.ranked, self._server_count, self._is_available)
         self._nodes = np.full(partition.index_limit, NO_POSITION, np.int32)  # by peer
         self._nodes[ranked] = np.arange(peer_count)
         # Unlike an array, a `memoryview` has elements of type `int`.
         self.ranked: Sequence[int] = ranked.data
         self._workers = self.ranked[: partition.worker_count]
+        start = min(self._relay_count, 2 * len(self._workers) // 3)
+        stop = max(start + 1, len(self._workers) - PROPOSER_COUNT)
+        self._relay_substitutes = self._workers[start:stop]
         ring = partition.ring[self._is_available[partition.ring]]
         self._ring: Sequence[int] = (ring if len(ring) else partition.ring).data
 
@@ -155,9 +179,7 @@ class Layout:
         yield self._workers[-1 - offset % len(self._workers)]
         position = mix_integers(offset)
         yield self._workers[position % len(self._workers)]
-        yield from rotate_items(self._ring, position)
-        ring, is_inbound = set(self._ring), self.partition.is_inbound
-        yield from (peer for peer in self.ranked if is_inbound[peer] and peer not in ring)
+        yield from self._iterate_inbound_peers(position)
 
     def list_worker_offsets(self, peer: int, start: int, stop: int) -> range:
         """Return the offsets from `start` to `stop - 1` for which `peer` is the first worker."""
@@ -167,7 +189,7 @@ class Layout:
         return range(start + (-1 - node - start) % worker_count, stop, worker_count)
 
     def iterate_proposers(self, height: int) -> Iterator[int]:
-        return self.iterate_workers(height // HEIGHTS_PER_ROTATION)
+        return self.iterate_workers(height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT)
 
     def iterate_keepers(self, height: int, cell_index: int, slot: int) -> Iterator[int]:
         """Yield this layout's holders in the order in which they replace a slot of an old height.
@@ -198,13 +220,27 @@ class Layout:
         node = self._nodes.item(peer) if peer < len(self._nodes) else NO_POSITION
         return None if node == NO_POSITION else node
 
+    def is_relay(self, peer: int) -> bool:
+        """Return whether `peer` has an inner node."""
+        return (node := self.get_node(peer)) is not None and node < self._relay_count
+
     def get_parent_node(self, node: int) -> int:
         return node // self._fanout - 1
 
     def iterate_node_candidates(self, node: int) -> Iterator[int]:
         yield self.ranked[node]
-        if self.get_child_nodes(node):
-            yield from self.iterate_workers(node)
+        if node < self._relay_count:
+            substitutes = self._relay_substitutes
+            yield substitutes[-1 - node % len(substitutes)]
+            for step in range(1, RELAY_SUBSTITUTE_COUNT):
+                yield substitutes[mix_integers(node, step) % len(substitutes)]
+            yield from self._iterate_inbound_peers(mix_integers(node))
+
+    def _iterate_inbound_peers(self, offset: int) -> Iterator[int]:
+        """Yield the reachable holders from `offset` on, then the other peers."""
+        yield from rotate_items(self._ring, offset)
+        ring, is_inbound = set(self._ring), self.partition.is_inbound
+        yield from (peer for peer in self.ranked if is_inbound[peer] and peer not in ring)
 
 
 def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices:

@@ -73,7 +73,7 @@ class Partition:
 
         # The hash spreads each cohort over the cells, and does not depend on the other peers.
         peers = peers[np.argsort(mix_integers(peers.astype(np.uint64)))]
-        self.ranked: Indices = peers[np.argsort(ranks[peers].astype(np.int16), kind="stable")]
+        self._by_rank: Indices = peers[np.argsort(ranks[peers].astype(np.int16), kind="stable")]
         is_fast = self.is_inbound & (uplink_bits >= THIN_UPLINK_KBPS.bit_length())
         candidate_count = _count_holder_candidates(
             int((is_reachable & self.is_inbound).sum()), int((is_reachable & is_fast).sum())
@@ -87,22 +87,38 @@ class Partition:
         self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
         self.slice_count = min(self._count_slices(), settings.probe_count)
 
-        holders, others = np.split(self.ranked, [self.cell_count * self.cell_holder_count])
+        self.strong_slot_count = compute_share(self.cell_holder_count, STRONG_HOLDER_PERCENT)
+        # The last strong slots of a large cell lead in turn, and neither merge nor relay.
+        self.leader_slot_count = self.strong_slot_count // 12
+        self.worker_count = self.cell_count * (self.strong_slot_count - self.leader_slot_count)
+
+        holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
         for group in (holders, others):
             self.cell_indices[group] = _assign_cells(ranks[group], self.cell_count)
+        self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
         is_holder = np.zeros(limit, np.bool_)
         is_holder[holders] = True
         self.is_preferred_holder: Mask = is_holder | is_fast
         self.ring: Indices = peers[is_holder[peers]]  # the holders in the order of their hashes
-        self.worker_count = compute_share(len(holders), STRONG_HOLDER_PERCENT)
         # The relay tree has no more inner nodes than there are holders.
         self.relay_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
 
     def list_voters(self, cell_index: int) -> Indices:
         """Return the voters of a cell, strongest first."""
-        voters: Indices = self.ranked[self.cell_indices[self.ranked] == cell_index]
+        voters: Indices = self._by_rank[self.cell_indices[self._by_rank] == cell_index]
         return voters
+
+    def _interleave_cells(self, holders: Indices) -> Indices:
+        """Order `holders` by slot, with the leaders' slots last.
+
+        The first peers of this order relay and merge, so every cell gets an equal share of that.
+        """
+        by_cell = holders[np.argsort(self.cell_indices[holders], kind="stable")]
+        by_slot = by_cell.reshape(self.cell_count, self.cell_holder_count).T
+        stop = self.strong_slot_count
+        start = stop - self.leader_slot_count
+        return np.concatenate([by_slot[:start], by_slot[stop:], by_slot[start:stop]], axis=None)
 
     def _count_slices(self) -> int:
         """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
@@ -110,7 +126,8 @@ class Partition:
         The lost peers may all be holders. If holders are scarce, parity is at most 3 times the
         vote.
         """
-        holder_count, voter_count = self.cell_holder_count, -(-len(self.ranked) // self.cell_count)
+        holder_count = self.cell_holder_count
+        voter_count = -(-len(self._by_rank) // self.cell_count)
         lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
         surviving_count = count_required_fragments(self.minimum_holder_count) - lost_count
         return max(1, self.minimum_holder_count // 4, min(holder_count // 2, surviving_count))

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.layout import Layout
+from tallynet.protocol.layout import PROPOSER_COUNT, Layout
 from tallynet.tally.vector import split_range
 
 # A MERGE task receives about this many times the bytes that one task below it produces.
@@ -69,7 +69,7 @@ class TaskGraph:
         slice_bounds = split_range(0, settings.probe_count, layout.slice_count)
         cell_bounds = list(range(len(layout.cells) + 1))
         self._stages = [_Stage(TaskKind.COUNT, cell_bounds, slice_bounds)]
-        self._worker_count = 1
+        self._worker_count = PROPOSER_COUNT
         while (below := self._stages[-1]).group_count > 1:
             group_count = -(-below.group_count // settings.merge_radix)
             split_count = -(-below.group_count // (group_count * MERGE_LOAD_FACTOR))

@@ -14,6 +14,7 @@ from tallynet.protocol import (
     restorer,
     upload_bases,
 )
+from tallynet.protocol.chunked_request import ChunkedRequest
 from tallynet.protocol.genesis import Genesis
 from tallynet.simulation.sizing.cpu import CpuMeter
 from tallynet.tally.codec import VectorCodec
@@ -45,6 +46,8 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((disperser, restorer), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, restorer, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_value", _build_value_key),
+    ((acceptors, labels), "encode_value", _build_value_key),
+    ((ChunkedRequest,), "assemble_request", lambda chunks: (chunks.head, *chunks.tail)),
 )
 # A real peer runs these once for each distinct argument.
 _CACHED_CALLS: tuple[_Target, ...] = (
