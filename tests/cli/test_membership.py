@@ -205,6 +205,20 @@ def test_device_joins_a_running_cluster(create_running_cluster, free_ports, tmp_
             process.kill()
 
 
+def test_cluster_commands_accept_the_directory_of_a_device(
+    create_running_cluster, free_ports, tmp_path
+):
+    cluster, directory = create_running_cluster(2), tmp_path / "moved"
+    run_operator_command("sign", cluster, create_request(tmp_path / "device", free_ports[0]))
+    run_command("membership", "install", tmp_path / "device", cluster.directory / "sign")
+    run_command("cluster", "export", tmp_path / "device", directory)
+    try:
+        assert "1 peer ready" in run_command("cluster", "start", directory)
+        assert "of 3 registered peers" in run_command("cluster", "status", directory)
+    finally:
+        assert "Stopped 1 peer" in run_command("cluster", "stop", directory)
+
+
 def test_removed_peer_no_longer_counts(create_running_cluster, create_stopped_cluster):
     cluster, other_cluster = create_running_cluster(4), create_stopped_cluster(4)
     submit_command = ("membership", "submit", cluster.directory / "peers/0001")

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from tallynet.client import format_api_url
 from tallynet.cluster.documents import stage_directory
 from tallynet.cluster.ledger import Ledger, write_ledger
 from tallynet.cluster.manifest import (
@@ -16,6 +15,7 @@ from tallynet.cluster.manifest import (
     PEERS_NAME,
     Cluster,
     PeerEntry,
+    build_peer_entry,
     load_cluster,
     write_manifest,
 )
@@ -65,8 +65,7 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
             config = build_peer_config(members[index], roster[index].api_port)
             name = f"{PEERS_NAME}/{index:04}"
             create_peer_directory(staging_path / name, config, keys[index].private_key, genesis)
-            api_url = format_api_url(config.api_port)
-            return PeerEntry(index, name, api_url, config.api_token, config.member.host)
+            return build_peer_entry(config, name)
 
         (staging_path / PEERS_NAME).mkdir()
         with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
@@ -82,6 +81,7 @@ def export_cluster(cluster: Cluster, output_directory: Path) -> Cluster:
     require_stopped(cluster)
     with stage_directory(output_directory) as staging_path:
         for peer in cluster.peers:
-            shutil.copytree(cluster.get_peer_directory(peer), staging_path / peer.directory)
+            source = cluster.get_peer_directory(peer)
+            shutil.copytree(source, staging_path / peer.directory, dirs_exist_ok=True)
         write_manifest(staging_path, cluster.peers)
     return load_cluster(output_directory)

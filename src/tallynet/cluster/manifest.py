@@ -7,10 +7,11 @@ from typing import Self
 
 from msgspec import Struct
 
-from tallynet.client import Client
+from tallynet.client import Client, format_api_url
 from tallynet.cluster.documents import read_document, write_document
 from tallynet.cluster.roster import normalize_host
 from tallynet.errors import OperatorError
+from tallynet.runtime.directory import CONFIG_NAME, PeerConfig, load_peer_config
 
 MANIFEST_NAME = "cluster.json"
 OPERATOR_KEY_NAME = "operator.key"
@@ -65,7 +66,16 @@ class Cluster:
         return self.select_peers(indices)
 
 
+def build_peer_entry(config: PeerConfig, directory: str) -> PeerEntry:
+    api_url = format_api_url(config.api_port)
+    return PeerEntry(config.member.index, directory, api_url, config.api_token, config.member.host)
+
+
 def load_cluster(directory: Path) -> Cluster:
+    """A peer directory, such as that of a device that has joined, is a cluster of one peer."""
+    if (directory / CONFIG_NAME).is_file():
+        entry = build_peer_entry(load_peer_config(directory), directory=".")
+        return Cluster(directory.resolve(), (entry,))
     path = directory / MANIFEST_NAME
     if not path.is_file():
         raise OperatorError(
