@@ -9,8 +9,9 @@ import pytest
 
 from tallynet.protocol.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.protocol.messages import RemoteProtocolError, decode_messages, encode_messages
+from tallynet.protocol.messages import decode_messages, encode_messages
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.timing import Timing
 from tallynet.protocol.voter import Vote
 from tallynet.simulation.storage import Storage
@@ -64,7 +65,7 @@ class MutatingNetwork:
 
     def start_peer(self, index):
         genesis, seed = Genesis(SETTINGS, b"", MEMBERS), self.random.getrandbits(128)
-        timing = Timing(repair_delay=3, repair_interval=3, abort_timeout=2)
+        timing = Timing(repair_delay=3, settling_delay=3, repair_interval=3, abort_timeout=2)
         return Peer(genesis, MEMBERS[index], self.storages[index], seed, self.now, timing)
 
     def apply_effects(self, index):

@@ -180,12 +180,23 @@ def test_kept_cells_equal_a_search_of_all_slots(peer_count):
 
 def test_delegates_are_fast_and_evenly_loaded():
     registry = build_registry(1_000)
-    cell = build_layout(registry).cells[0]
-    delegates = assign_delegates(registry, cell, leader=cell.holders[0])
+    layout = build_layout(registry)
+    cell = layout.cells[0]
+    delegates = assign_delegates(layout, cell, leader=cell.holders[0])
     assert {registry.members[voter].uplink_kbps for voter in delegates} == {256, 1_000}
     assert {registry.members[peer].uplink_kbps for peer in delegates.values()} == {5_000}
-    assert set(Counter(delegates.values()).values()) == {2, 3}
+    loads = [count + layout.is_relay(peer) for peer, count in Counter(delegates.values()).items()]
+    assert max(loads) - min(loads) <= 1
     assert cell.holders[0] not in delegates.values()
+
+
+def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
+    members = tuple(
+        Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)
+    )
+    layout = build_layout(Registry(members))
+    loads = Counter(assign_delegates(layout, layout.cells[0], leader=9).values())
+    assert loads[0] <= 2 * max(count for peer, count in loads.items() if peer != 0)
 
 
 def test_layout_is_unchanged():

@@ -6,7 +6,7 @@ import math
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.interface import VoteState
+from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.timing import Timing
 from tallynet.protocol.voter import Vote
 from tallynet.simulation.network import Cut
@@ -54,7 +54,8 @@ def test_peer_that_reaches_one_other_peer_does_not_stall_the_round(peer, bridge)
     simulation = start_network(5)
     isolate_peer(simulation, peer, [bridge])
     submit_votes(simulation, range(5))
-    assert len(simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted) >= 3
+    counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
+    assert set(range(5)) - {peer, bridge} <= counted.keys()
 
 
 @pytest.mark.parametrize("peer_count", [20, 40])
@@ -64,7 +65,8 @@ def test_leader_that_reaches_only_its_backup_is_replaced(peer_count):
     leader, backup, *_ = epoch.layout.cells[0].iterate_leaders(epoch.height)
     isolate_peer(simulation, leader, [backup])
     submit_votes(simulation, range(peer_count))
-    assert len(simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted) >= peer_count * 0.6
+    counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
+    assert set(range(peer_count)) - {leader, backup} <= counted.keys()
 
 
 @pytest.mark.parametrize(("peer_count", "stalled_count"), [(5, 1), (24, 3)])
@@ -142,3 +144,17 @@ def test_round_with_its_votes_but_too_few_acceptors_says_so():
     simulation.stop_peers(range(5))
     simulation.scheduler.advance_time(60)
     assert get_status(simulation, 9).progress.reason == "5 peers are reachable; a decision needs 6"
+
+
+def test_holder_fetches_the_fragments_that_it_missed_within_minutes():
+    simulation = start_network(20, FIXED_RATES)
+    for _ in range(5):
+        run_round(simulation, range(20))
+    simulation.stop_peers(range(6))
+    height = run_round(simulation, range(6, 20)).decision.height
+    start_peers(simulation, range(6))
+    simulation.scheduler.advance_time(150)
+
+    assert all(
+        simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height) for peer in range(6)
+    )

@@ -10,9 +10,8 @@ from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.layout import Cell
+from tallynet.protocol.layout import Cell, Layout
 from tallynet.protocol.partition import get_uplink_kbps, is_thin
-from tallynet.protocol.registry import Registry
 from tallynet.protocol.uplink_meter import MAX_KBPS
 
 # Above this mean size, one more copy of a vote costs more than batching its fragments saves.
@@ -30,21 +29,22 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
 
 
 @lru_cache(maxsize=8)
-def assign_delegates(registry: Registry, cell: Cell, leader: int) -> Mapping[int, int]:
+def assign_delegates(layout: Layout, cell: Cell, leader: int) -> Mapping[int, int]:
     """Return the delegate of each voter that has one.
 
     Each voter, slowest first, gets the holder that would finish sending its votes first, unless
-    that takes longer than sending its own. The leader has enough to send, and gets none. Of equally
-    loaded holders the weakest is taken, since the strongest relay the labels.
+    that takes longer than sending its own. The leader has enough to send, and gets none.
+    Relaying the labels counts as one vote.
     """
-    members = registry.members
+    members = layout.partition.registry.members
 
     def get_rate(peer: int) -> int:
         return min(get_uplink_kbps(members[peer]), MAX_KBPS)  # no higher hint can be checked
 
     holders = [holder for holder in reversed(cell.holders) if holder != leader] or [leader]
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
-    heap = [(2 / get_rate(holder), position, 1) for position, holder in enumerate(holders)]
+    counts = [1 + layout.is_relay(holder) for holder in holders]
+    heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]
     heapq.heapify(heap)
     delegates: dict[int, int] = {}
     for voter in reversed(cell.holders + cell.other_voters):

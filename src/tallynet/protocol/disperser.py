@@ -45,7 +45,7 @@ class Disperser:
         self, context: Context, epoch: Epoch, cell: Cell, codec: VectorCodec, bases: UploadBases
     ) -> None:
         leader = next(cell.iterate_leaders(epoch.height))
-        self.delegates = assign_delegates(epoch.registry, cell, leader)
+        self.delegates = assign_delegates(epoch.layout, cell, leader)
         self._context = context
         self._epoch = epoch
         self._cell = cell

@@ -17,7 +17,6 @@ from tallynet.protocol.cell_log import Admissions, VoteId
 from tallynet.protocol.decision import Decision, Uplinks
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import Progress
-from tallynet.protocol.serialization import RemoteProtocolError as RemoteProtocolError
 from tallynet.protocol.serialization import build_decoder, encode_value
 from tallynet.protocol.task_graph import Edge
 

@@ -5,6 +5,7 @@ connections. It is therefore computed only at a *rebalance*, and the layouts in 
 the peers that have become unreachable. See journal/scale.md.
 """
 
+import math
 from functools import lru_cache
 from typing import Any, TypeVar
 
@@ -20,6 +21,8 @@ THIN_UPLINK_KBPS = 512  # a slower peer holds nothing while there are enough oth
 # With fewer holders, losing 30% of the peers could mean losing half of the holders.
 MINIMUM_HOLDER_PERCENT = 75
 TOLERATED_LOSS_PERCENT = 30  # of the registered peers; a retained tally stays readable
+# A loss hits the cells unevenly. Each survives this many standard deviations above its share.
+LOSS_MARGIN_DEVIATIONS = 5
 SMALL_NETWORK_PEER_COUNT = 16  # up to this size, thin peers are holders too
 # With more cells, it is likelier that a mass dropout leaves one without a majority. Above this
 # number of holders, cells are a third larger.
@@ -71,7 +74,7 @@ class Partition:
         # Reachable peers come first, then those that accept connections, then the faster ones.
         ranks = (2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits
 
-        # The hash spreads each cohort over the cells, and does not depend on the other peers.
+        # The hash orders peers of equal rank, and does not depend on the other peers.
         peers = peers[np.argsort(mix_integers(peers.astype(np.uint64)))]
         self._by_rank: Indices = peers[np.argsort(ranks[peers].astype(np.int16), kind="stable")]
         is_fast = self.is_inbound & (uplink_bits >= THIN_UPLINK_KBPS.bit_length())
@@ -85,7 +88,7 @@ class Partition:
         self.cell_holder_count = candidate_count // self.cell_count
         # A cell may shrink to this size if it has no replacement for an unreachable holder.
         self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
-        self.slice_count = min(self._count_slices(), settings.probe_count)
+        self.slice_count = min(self._count_slices(ranks[self._by_rank]), settings.probe_count)
 
         self.strong_slot_count = compute_share(self.cell_holder_count, STRONG_HOLDER_PERCENT)
         # The last strong slots of a large cell lead in turn, and neither merge nor relay.
@@ -94,8 +97,10 @@ class Partition:
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
+        strata = _compute_strata(registry, ranks)
         for group in (holders, others):
-            self.cell_indices[group] = _assign_cells(ranks[group], self.cell_count)
+            group = group[np.argsort(strata[group], kind="stable")]
+            self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
         self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
         is_holder = np.zeros(limit, np.bool_)
         is_holder[holders] = True
@@ -120,7 +125,7 @@ class Partition:
         start = stop - self.leader_slot_count
         return np.concatenate([by_slot[:start], by_slot[stop:], by_slot[start:stop]], axis=None)
 
-    def _count_slices(self) -> int:
+    def _count_slices(self, ascending_ranks: NDArray[np.int64]) -> int:
         """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
 
         The lost peers may all be holders. If holders are scarce, parity is at most 3 times the
@@ -129,7 +134,10 @@ class Partition:
         holder_count = self.cell_holder_count
         voter_count = -(-len(self._by_rank) // self.cell_count)
         lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
-        surviving_count = count_required_fragments(self.minimum_holder_count) - lost_count
+        variance = _compute_loss_variance(ascending_ranks, self.cell_count)
+        margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance)
+        required_count = count_required_fragments(self.minimum_holder_count)
+        surviving_count = min(required_count, holder_count - margin) - lost_count
         return max(1, self.minimum_holder_count // 4, min(holder_count // 2, surviving_count))
 
 
@@ -138,14 +146,34 @@ def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
     return max(1, min(minimum, inbound_count), fast_count)
 
 
-def _assign_cells(ascending_ranks: NDArray[np.int64], cell_count: int) -> NDArray[np.int64]:
-    """Give each cell the same number of peers of each rank, to within one.
+def _compute_loss_variance(ascending_ranks: NDArray[np.int64], cell_count: int) -> int:
+    """Return the variance of one cell's share of a loss of the fastest peers.
+
+    Cells have equal shares of each rank, so only the rank that is lost in part contributes.
+    """
+    lost_count = len(ascending_ranks) * TOLERATED_LOSS_PERCENT // 100
+    positions = np.flatnonzero(ascending_ranks == ascending_ranks[lost_count])
+    size, lost_of_rank = len(positions), lost_count - int(positions[0])
+    return lost_of_rank * (size - lost_of_rank) * (cell_count - 1) // (size * cell_count**2)
+
+
+def _compute_strata(registry: Registry, ranks: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return a key by peer index that orders the peers by rank, and then by cohort."""
+    cohorts = [member.cohort for member in registry.members.values()]
+    numbers = {cohort: number for number, cohort in enumerate(sorted(set(cohorts)))}
+    strata = ranks * len(numbers)
+    strata[list(registry.members)] += [numbers[cohort] for cohort in cohorts]
+    return strata
+
+
+def _assign_cells(ascending_strata: NDArray[np.int64], cell_count: int) -> NDArray[np.int64]:
+    """Give each cell the same number of peers of each rank and cohort, to within one.
 
     Each cell gets consecutive peers, so in a fleet of few cells, one peer more or less moves few
     others to another cell.
     """
-    cell_indices = np.arange(len(ascending_ranks)) % cell_count
-    return np.sort(ascending_ranks * cell_count + cell_indices) % cell_count
+    cell_indices = np.arange(len(ascending_strata)) % cell_count
+    return np.sort(ascending_strata * cell_count + cell_indices) % cell_count
 
 
 @lru_cache(maxsize=4)

@@ -30,7 +30,8 @@ class Repair:
         self._talliers = talliers
         self._backfill_time = context.now
         self._next_time = context.now + context.timing.repair_interval
-        self._round_number = 0  # the retained round that was examined last
+        # The round that was examined last. A process begins with those that its peer has missed.
+        self._round_number = history.last_final_round
         self._slots: list[tuple[Cell, int]] = []  # of that round, still to be repaired
         # Rounds that need nothing from this peer while the layout and the absent peers stay equal.
         self._verified_rounds: set[int] = set()
@@ -71,14 +72,14 @@ class Repair:
                 self._verified_rounds.add(self._round_number)
 
     def _find_settled_round(self) -> int:
-        """Return the last round that has been final for `repair_delay`.
+        """Return the last round that has been final for `settling_delay`.
 
         A holder misses fragments while it is cut off. Repair at that time would fail, and right
         after the partition it would compete with the round that was delayed.
         """
         now, samples = self._context.now, self._round_samples
         samples.append((now, self._history.last_final_round))
-        while len(samples) > 1 and samples[1][0] <= now - self._context.timing.repair_delay:
+        while len(samples) > 1 and samples[1][0] <= now - self._context.timing.settling_delay:
             samples.popleft()
         return samples[0][1]
 

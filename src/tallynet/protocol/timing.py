@@ -50,5 +50,7 @@ class Timing:
     measurement_interval: float = 3_600.0
     # How long a holder must be absent before its fragments of retained rounds are recreated.
     repair_delay: float = 600.0
+    # How long a round must be final before a holder fetches the fragments that it has missed.
+    settling_delay: float = 60.0
     # Background repair examines one retained round at this interval.
     repair_interval: float = 30.0

@@ -16,11 +16,11 @@ from tallynet.protocol.messages import (
     WIRE_VERSION,
     Message,
     Pong,
-    RemoteProtocolError,
     decode_messages,
     encode_frames,
 )
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.runtime.contacts import ping_contacts
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.handshake import Authenticator, WireError

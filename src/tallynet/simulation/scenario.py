@@ -196,7 +196,8 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
         tally_timeout=random.choice([10, 30, 300]),
         carry_timeout=random.choice([10, 60]),
         membership_delay=random.choice([5, 60]),
-        repair_delay=random.choice([5, 600]),
+        repair_delay=(repair_delay := random.choice([5, 600])),
+        settling_delay=repair_delay / 10,
         repair_interval=random.choice([3, 30]),
         # The links have no rate, so a measurement ends the roles of thin peers.
         measurement_interval=random.choice([0, 0, 20, 3_600]),
