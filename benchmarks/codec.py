@@ -87,8 +87,7 @@ def measure_round(votes: Vector, labels: Vector, reference: Vector | None) -> di
         "decode fragments": lambda: decode_fragments(
             surviving_fragments, SLICE_COUNT, FRAGMENT_COUNT
         ),
-        "decode 125 slices": lambda: [codec.decode_slice(s[0], 0, stop) for s in encoded_votes],
-        "count 125 slices": lambda: count_votes(cells[0][:, :stop], 0),
+        "count 125 slices": lambda: codec.count_slices([s[0] for s in encoded_votes], 0, stop),
         "encode cell tally": lambda: encode_tally(tallies[0], codec),
         "decode cell tally": lambda: decode_tally(
             encoded_tally, 0, TALLY_ROW_COUNT, len(cells[0]), codec

@@ -49,13 +49,17 @@ def list_codec_cases(reference):
     large_codec = VectorCodec(MAXIMUM_PROBE_COUNT, CLASS_COUNT, None)
 
     def parse_vector(payload):
-        assert len(codec.decode_slice(payload, 0, PROBE_COUNT)) == PROBE_COUNT
+        assert len(codec.decode_labels(payload, 0, PROBE_COUNT)) == PROBE_COUNT
+
+    def parse_slice(payload):
+        assert codec.count_slices([payload], 0, PROBE_COUNT).voter_count == 1
 
     def parse_tally(payload):
         decode_tally(payload, 0, PROBE_COUNT, VOTER_COUNT, codec)
 
     return [
         (parse_vector, codec.encode_labels(votes[0])),
+        (parse_slice, codec.encode_slices(votes[0], 1)[0]),
         # A few bytes that expand to 2,000 times the length that the parser expects.
         (parse_vector, large_codec.encode_labels(np.zeros(MAXIMUM_PROBE_COUNT, np.int32))),
         (parse_tally, encode_tally(count_votes(votes, 0), codec)),

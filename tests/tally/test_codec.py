@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tallynet.tally.codec import MAXIMUM_CLASS_COUNT, VectorCodec
+from tallynet.tally.histogram import count_votes
 from tallynet.tally.packing import pack_bits, unpack_bits
 from tallynet.tally.vector import (
     ClassRangeError,
@@ -36,10 +37,34 @@ def test_slices_decode_alone_within_the_packed_size(
         slices = codec.encode_slices(vote, slice_count)
         assert decoder.decode_slices(slices).tolist() == vote.tolist()
         for payload, (start, stop) in zip(slices, ranges, strict=True):
-            decoded = decoder.decode_slice(payload, start, stop)
-            assert (decoded.dtype, decoded.tolist()) == (np.int32, vote[start:stop].tolist())
-            assert payload == decoder.encode_labels(vote[start:stop], start)
+            expected_tally = count_votes(vote[None, start:stop], start)
+            assert decoder.count_slices([payload], start, stop) == expected_tally
             assert len(payload) <= 1 + ((stop - start) * codec.class_count.bit_length() + 7) // 8
+
+
+def test_labels_round_trip_in_any_range(codec: VectorCodec, votes: Vector) -> None:
+    for start, stop in [(0, codec.probe_count), *pairwise(split_range(0, codec.probe_count, 3))]:
+        labels = codec.decode_labels(codec.encode_labels(votes[0, start:stop], start), start, stop)
+        assert (labels.dtype, labels.tolist()) == (np.int32, votes[0, start:stop].tolist())
+
+
+def test_counted_slices_equal_the_counted_votes(codec: VectorCodec, votes: Vector) -> None:
+    slices = [codec.encode_slices(vote, 2)[1] for vote in votes]
+    start, stop = split_range(0, codec.probe_count, 2)[1:]
+    for voter_count in (0, len(votes)):
+        expected_tally = count_votes(votes[:voter_count, start:], start)
+        assert codec.count_slices(slices[:voter_count], start, stop) == expected_tally
+
+
+@pytest.mark.parametrize("class_count", [1_000, MAXIMUM_CLASS_COUNT])
+@pytest.mark.parametrize("miss_share", [0, 0.3])
+def test_many_slices_are_counted(class_count: int, miss_share: float) -> None:
+    generator = np.random.default_rng(0)
+    reference = class_count - generator.integers(1, 50, 400, np.int32)
+    votes = np.where(generator.random((300, 400)) < miss_share, reference[::-1], reference)
+    codec = VectorCodec(400, class_count, reference)
+    slices = [codec.encode_slices(vote, 1)[0] for vote in votes]
+    assert codec.count_slices(slices, 0, 400) == count_votes(votes, 0)
 
 
 @pytest.mark.parametrize("has_reference", [False, True])
@@ -49,8 +74,10 @@ def test_constant_vector_is_small(value: int, has_reference: bool) -> None:
         5_000, MAXIMUM_CLASS_COUNT, np.zeros(5_000, np.int32) if has_reference else None
     )
     vector = np.full(5_000, value, np.int32)
-    payload = codec.encode_labels(vector)
-    assert len(payload) < 40
+    slices, payload = codec.encode_slices(vector, 1), codec.encode_labels(vector)
+    assert len(slices[0]) < 40
+    assert len(payload) < 100
+    assert codec.decode_slices(slices).tolist() == vector.tolist()
     assert codec.decode_labels(payload, 0, 5_000).tolist() == vector.tolist()
 
 
@@ -59,6 +86,10 @@ def test_truncated_payload_is_rejected(codec: VectorCodec, votes: Vector) -> Non
     for size in {*split_range(0, len(payload) - 1, 20)}:
         with pytest.raises(DecodeError):
             codec.decode_labels(payload[:size], 0, codec.probe_count)
+    [payload] = codec.encode_slices(votes[0], 1)
+    for size in {*split_range(0, len(payload) - 1, 20)}:
+        with pytest.raises(DecodeError):
+            codec.decode_slices([payload[:size]])
 
 
 def test_corrupt_payload_is_rejected_or_decodes_to_a_valid_vector(
@@ -66,9 +97,26 @@ def test_corrupt_payload_is_rejected_or_decodes_to_a_valid_vector(
 ) -> None:
     for payload in corrupt_payload(codec.encode_labels(votes[0])):
         with suppress(DecodeError):
-            vector = codec.decode_slice(payload, 0, codec.probe_count)
+            vector = codec.decode_labels(payload, 0, codec.probe_count)
             assert len(vector) == codec.probe_count
             check_class_range(vector, codec.class_count)
+
+
+def test_corrupt_slice_has_the_same_effect_in_a_batch_as_alone(
+    codec: VectorCodec, votes: Vector, corrupt_payload: Callable[[bytes], Iterator[bytes]]
+) -> None:
+    [valid_payload] = codec.encode_slices(votes[0], 1)
+    for payload in corrupt_payload(codec.encode_slices(votes[-1], 1)[0]):
+        batch = [valid_payload, payload, valid_payload]
+        try:
+            vector = codec.decode_slices([payload])
+        except DecodeError:
+            with pytest.raises(DecodeError):
+                codec.count_slices(batch, 0, codec.probe_count)
+        else:
+            check_class_range(vector, codec.class_count)
+            expected_tally = count_votes(np.stack([votes[0], vector, votes[0]]), 0)
+            assert codec.count_slices(batch, 0, codec.probe_count) == expected_tally
 
 
 def test_invalid_arguments_are_rejected() -> None:

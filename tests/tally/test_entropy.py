@@ -1,69 +1,80 @@
-"""The message format, against a plain Python rANS coder that does not use the library."""
+"""The message format, against a plain Python encoder."""
 
 import numpy as np
 import pytest
 
-from tallynet.tally.entropy import StreamReader, StreamWriter
+from tallynet.tally.entropy import Stream, accumulate_gaps, decode_streams, encode_streams
 from tallynet.tally.vector import DecodeError
 
-TOTAL_FREQUENCY = 2**24
-Interval = tuple[int, int]  # the cumulative frequency and the frequency of one symbol
+Field = tuple[int, int]  # value and width
 
 
-def encode_intervals(intervals: list[Interval]) -> bytes:
-    state, message = TOTAL_FREQUENCY, b""
-    for cumulative_frequency, frequency in reversed(intervals):
-        if state >> 40 >= frequency:
-            state, word = divmod(state, 2**32)
-            message += word.to_bytes(4, "little")
-        state = state // frequency * TOTAL_FREQUENCY + state % frequency + cumulative_frequency
-    return (message + state.to_bytes(8, "little")).rstrip(b"\0")
+def pack_fields(fields: list[Field]) -> bytes:
+    number = offset = 0
+    for value, width in fields:
+        number |= value % 2**width << offset
+        offset += width
+    return number.to_bytes((offset + 7) // 8, "little")
 
 
-def get_uniform_interval(value: int, bit_count: int) -> Interval:
-    frequency = TOTAL_FREQUENCY >> bit_count
-    return value * frequency, frequency
+def split_integer(value: int, parameter: int) -> tuple[Field, Field]:
+    prefix = max(value.bit_length() - parameter, 0)
+    return (1 << prefix, prefix + 1), (value, max(value.bit_length() - 1, parameter))
 
 
-def list_integer_intervals(values: list[int]) -> list[Interval]:
-    lengths = [value.bit_length() for value in values]
-    intervals = [get_uniform_interval(max(lengths), 6)]
-    if max(lengths) == 0:
-        return intervals
-    counts = [lengths.count(length) for length in range(max(lengths) + 1)]
-    # 15 times the cube root of count / maximum, with halves rounded down; 0 only for a count of 0.
-    levels = [
-        (count > 0)
-        + sum(count * 15**3 > max(counts) * (level + 0.5) ** 3 for level in range(1, 15))
-        for count in counts
+def count_bits(values: list[int], parameter: int) -> int:
+    return sum(width for value in values for _, width in split_integer(value, parameter))
+
+
+def encode_message(streams: list[list[int]]) -> bytes:
+    parameters = [min(range(32), key=lambda k: count_bits(values, k)) for values in streams]
+    pairs = [
+        split_integer(value, parameter)
+        for values, parameter in zip(streams, parameters, strict=True)
+        for value in values
     ]
-    intervals += [get_uniform_interval(level, 4) for level in levels]
-    unit = (TOTAL_FREQUENCY - len(levels)) // sum(level**3 for level in levels)
-    frequencies = [1 + unit * level**3 for level in levels]
-    frequencies[levels.index(15)] += TOTAL_FREQUENCY - sum(frequencies)
-    intervals += [(sum(frequencies[:length]), frequencies[length]) for length in lengths]
-    for shift in (0, 24):
-        for value, length in zip(values, lengths, strict=True):
-            if (width := min(length - 1 - shift, 24)) > 0:
-                intervals.append(get_uniform_interval((value >> shift) % 2**width, width))
-    return intervals
+    prefixes, suffixes = (pack_fields([pair[index] for pair in pairs]) for index in (0, 1))
+    counts = [len(prefixes), *map(len, streams)]
+    width = max(counts).bit_length()
+    header = [(width, 5), *((count, width) for count in counts), *((k, 5) for k in parameters)]
+    return pack_fields(header) + prefixes + suffixes
 
 
-def test_integer_stream_matches_the_naive_coder(generator: np.random.Generator) -> None:
-    widths = generator.integers(generator.integers(49) + 1, size=generator.integers(1, 200))
-    values = generator.integers(1 << widths)
-    writer = StreamWriter()
-    writer.write_integers(values)
-    message = writer.build_message()
-    assert message == encode_intervals(list_integer_intervals(values.tolist()))
-    reader = StreamReader(message)
-    assert reader.read_integers(len(values)).tolist() == values.tolist()
-    reader.check_end()
+def list_messages(streams: list[Stream]) -> list[list[list[int]]]:
+    """Return the values as [message][stream][index]."""
+    parts = [np.split(values, boundaries[1:-1]) for values, boundaries in streams]
+    return [[part.tolist() for part in message] for message in zip(*parts, strict=True)]
 
 
-def test_count_above_its_maximum_is_rejected() -> None:
-    writer = StreamWriter()
-    writer.write_count(2**40)
-    assert StreamReader(writer.build_message()).read_count(2**40) == 2**40
-    with pytest.raises(DecodeError, match="at most 100"):
-        StreamReader(writer.build_message()).read_count(100)
+def test_batch_matches_the_naive_encoder(generator: np.random.Generator) -> None:
+    message_count, streams = generator.integers(1, 5), []
+    for _ in range(generator.integers(1, 5)):
+        boundaries = np.cumsum([0, *generator.choice([0, 1, 2, 30], message_count)])
+        widths = generator.integers(generator.integers(49) + 1, size=boundaries[-1])
+        streams.append(Stream(generator.integers(1 << widths), boundaries))
+    expected = list_messages(streams)
+    messages = encode_streams(streams)
+    assert messages == [encode_message(message) for message in expected]
+    assert list_messages(decode_streams(messages, len(streams))) == expected
+    assert [list_messages(decode_streams([m], len(streams)))[0] for m in messages] == expected
+
+
+@pytest.mark.parametrize(
+    ("fields", "body", "error"),
+    [
+        ([(31, 5)], b"", "shorter than its header"),
+        ([(4, 5), (9, 4), (1, 4), (0, 5)], b"\x01", "shorter than its prefixes"),
+        ([(31, 5), (1, 31), (2**31 - 1, 31), (0, 5)], b"\x01", "number of prefixes"),
+        ([(4, 5), (7, 4), (1, 4), (0, 5)], bytes(6) + b"\x02" + bytes(6), "less than 48"),
+        ([(4, 5), (1, 4), (1, 4), (8, 5)], b"\x01\x00\x00", "widths of its suffixes"),
+    ],
+)
+def test_invalid_message_is_rejected(fields: list[Field], body: bytes, error: str) -> None:
+    with pytest.raises(DecodeError, match=error):
+        decode_streams([encode_message([[5]]), pack_fields(fields) + body], 1)
+
+
+def test_gaps_whose_sum_overflows_are_rejected() -> None:
+    gaps = Stream(np.full(2**16, 2**48 - 1), np.array([0, 2**16]))
+    with pytest.raises(DecodeError, match="exceed their range"):
+        accumulate_gaps(gaps, 0, 100)

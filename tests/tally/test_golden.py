@@ -16,7 +16,7 @@ from tallynet.tally.histogram import count_votes
 from tallynet.tally.tally_codec import decode_tally, encode_tally
 from tallynet.tally.vector import Vector
 
-PROBE_COUNT, CLASS_COUNT = 150, 32_000
+PROBE_COUNT, CLASS_COUNT = 300, 32_000
 GOLDEN = {
     name: bytes.fromhex(text)
     for name, text in json.loads(Path(__file__).with_name("golden.json").read_text()).items()
@@ -34,27 +34,46 @@ VOTES = np.choose(
     generate_integers(b"outcomes", 30, PROBE_COUNT) % 3,
     [-1, REFERENCE, 31_999 // (1 + generate_integers(b"misses", 30, PROBE_COUNT) % 40)],
 )
-VECTOR_CASES = {
+LABEL_CASES = {
     "packed": (0, REFERENCE, generate_integers(b"uniform", 20) % CLASS_COUNT),
-    "dictionary": (1, None, VOTES[0]),
-    "delta": (2, REFERENCE, VOTES[0]),
-    "delta_with_dictionary": (2, REFERENCE, 7_000 + VOTES[0] % 5),
+    "labels_without_reference": (1, None, VOTES[0]),
+}
+SLICE_CASES = {
+    "slice": (REFERENCE, VOTES[0]),
+    "slice_with_dictionary": (REFERENCE, 7_000 + generate_integers(b"classes", PROBE_COUNT) % 11),
 }
 TALLY_CASES = {
     "tally_varints": (0, REFERENCE, VOTES[:4, :5]),
-    "tally_streams": (1, REFERENCE, VOTES),
+    "tally_streams": (1, REFERENCE, VOTES[:, :60]),
     "tally_streams_without_reference": (1, None, VOTES[:3, :50]),
 }
 SLICES = [b"tally", b"", b"net\0"]
 
 
-@pytest.mark.parametrize("name", VECTOR_CASES)
-def test_vector_format(name: str) -> None:
-    mode, reference, vector = VECTOR_CASES[name]
+@pytest.mark.parametrize("name", LABEL_CASES)
+def test_label_format(name: str) -> None:
+    mode, reference, vector = LABEL_CASES[name]
     codec = VectorCodec(PROBE_COUNT, CLASS_COUNT, reference)
     assert GOLDEN[name][0] == mode
     assert codec.encode_labels(vector) == GOLDEN[name]
     assert codec.decode_labels(GOLDEN[name], 0, len(vector)).tolist() == vector.tolist()
+
+
+def test_changes_format() -> None:
+    """Only decoding is fixed, since versions of zlib may encode differently."""
+    labels = VectorCodec(PROBE_COUNT, CLASS_COUNT, REFERENCE).decode_labels(
+        GOLDEN["changes"], 0, PROBE_COUNT
+    )
+    assert (GOLDEN["changes"][0], labels.tolist()) == (2, VOTES[0].tolist())
+
+
+@pytest.mark.parametrize("name", SLICE_CASES)
+def test_slice_format(name: str) -> None:
+    reference, vector = SLICE_CASES[name]
+    codec = VectorCodec(PROBE_COUNT, CLASS_COUNT, reference)
+    assert GOLDEN[name][0] == 1
+    assert codec.encode_slices(vector, 1) == [GOLDEN[name]]
+    assert codec.decode_slices([GOLDEN[name]]).tolist() == vector.tolist()
 
 
 @pytest.mark.parametrize("name", TALLY_CASES)

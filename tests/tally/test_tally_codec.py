@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tallynet.tally.codec import MAXIMUM_CLASS_COUNT, MAXIMUM_PROBE_COUNT, VectorCodec
-from tallynet.tally.entropy import StreamWriter
+from tallynet.tally.entropy import Stream, encode_streams
 from tallynet.tally.histogram import Tally, count_votes
 from tallynet.tally.tally_codec import decode_tally, encode_tally
 from tallynet.tally.vector import DecodeError, Vector, split_range
@@ -38,19 +38,11 @@ def test_largest_key_round_trips() -> None:
     check_round_trip(count_votes(votes, 0), codec)
 
 
-def test_unanimous_tally_is_padded_to_the_minimum_size() -> None:
-    reference = np.arange(6_400, dtype=np.int32)
-    codec, tally = VectorCodec(6_400, 6_400, reference), count_votes(reference[None], 0)
-    assert len(encode_tally(tally, codec)) == 1 + 200
-    check_round_trip(tally, codec)
-
-
-def test_entry_count_is_bounded_by_the_payload_length() -> None:
-    writer = StreamWriter()
-    writer.write_count(10**9)
-    codec = VectorCodec(50_000, 32_000, None)
-    with pytest.raises(DecodeError, match="a count is 1000000000"):
-        decode_tally(b"\x01" + writer.build_message(), 0, 50_000, 40_000, codec)
+def test_section_with_fewer_counts_than_gaps_is_rejected() -> None:
+    lengths = [2, 0, *[0] * 7, 1, 1, *[0] * 7]
+    [body] = encode_streams([Stream(np.zeros(n, np.int64), np.array([0, n])) for n in lengths])
+    with pytest.raises(DecodeError, match="numbers of gaps and counts"):
+        decode_tally(b"\x01" + body, 0, 10, 1, VectorCodec(10, 2, np.zeros(10, np.int32)))
 
 
 @pytest.mark.parametrize(
@@ -60,7 +52,7 @@ def test_entry_count_is_bounded_by_the_payload_length() -> None:
         (1, [0, 0, 0, 0], "same class"),  # the reference column, and rank 0
         (1, [1, 1, 0, 0], "same class"),  # rank 0, and the escape of class 1
         (1, [0, 1, 1, 0], "a row has 3 votes; voter_count is 2"),
-        (1, [4, 0], "expected less than 4"),
+        (1, [4, 0], "exceed their range"),
     ],
 )
 def test_inconsistent_entries_are_rejected(

@@ -8,9 +8,7 @@ missing is recomputed. A client's read of an old tally is a demand too.
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
-
-import numpy as np
+from dataclasses import dataclass, field, replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.cell_log import VoteId, compute_coverage
@@ -23,8 +21,8 @@ from tallynet.protocol.task_graph import Edge, Task
 from tallynet.protocol.task_output import Output, combine_inputs, decode_output, encode_output
 from tallynet.protocol.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.histogram import count_votes
-from tallynet.tally.vector import ABSTAIN, DecodeError, Vector
+from tallynet.tally.histogram import Tally, merge_tallies
+from tallynet.tally.vector import DecodeError
 
 
 @dataclass(eq=False)
@@ -39,7 +37,8 @@ class _Job:
     unreachable: PeerSet = NO_PEERS
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[tuple[int, VoteId]] | None = None  # of a COUNT task, once the cell closed
-    slices: dict[tuple[int, VoteId], Vector] = field(default_factory=dict)  # of a COUNT task
+    counted_votes: set[tuple[int, VoteId]] = field(default_factory=set)  # of a COUNT task
+    tally: Tally | None = None  # of `counted_votes`
 
 
 class TaskRunner:
@@ -67,9 +66,9 @@ class TaskRunner:
         return None if job is None else job.output
 
     def prepare_counting(self) -> None:
-        """Decode the slices that are here. Meant for the time in which the cell's log commits."""
+        """Count the slices that are here. Meant for the time in which the cell's log commits."""
         for job in self._counting_jobs:
-            self._decode_slices(job, self._store.fragments)
+            self._count_votes(job, self._store.fragments)
 
     def demand_task(self, task: Task, unreachable: PeerSet) -> None:
         self._demand_job(self._get_job(task), unreachable)
@@ -182,31 +181,40 @@ class TaskRunner:
                 job.missing_votes.pop()
             if not job.missing_votes:
                 self._counting_jobs.remove(job)
-                self._finish_job(job, self._count_slices(job, closed_set))
+                tally = self._count_votes(job, closed_set.items())
+                self._finish_job(job, Output(len(closed_set), compute_coverage(closed_set), tally))
 
-    def _count_slices(self, job: _Job, closed_set: dict[int, VoteId]) -> Output:
+    def _count_votes(self, job: _Job, votes: Iterable[tuple[int, VoteId]]) -> Tally:
+        """Return the tally of those `votes` whose slices are here, reusing the last call's."""
         assert job.task is not None
-        start, stop = self._graph.get_range(job.task)
-        self._decode_slices(job, closed_set.items())
-        votes = np.array([job.slices[key] for key in closed_set.items()], np.int32)
-        job.slices = {}
-        tally = count_votes(votes.reshape(len(closed_set), stop - start), start)
-        return Output(len(closed_set), compute_coverage(closed_set), tally)
+        slices = {
+            vote: payload
+            for vote in votes
+            if (payload := self._store.get_fragment(*vote, job.task.part)) is not None
+        }
+        if not job.counted_votes <= slices.keys():
+            job.counted_votes, job.tally = set(), None
+        payloads = [payload for vote, payload in slices.items() if vote not in job.counted_votes]
+        if payloads or job.tally is None:
+            tally = self._count_slices(payloads, *self._graph.get_range(job.task))
+            job.tally = tally if job.tally is None else merge_tallies([job.tally, tally])
+            job.counted_votes = set(slices)
+        return job.tally
 
-    def _decode_slices(self, job: _Job, keys: Iterable[tuple[int, VoteId]]) -> None:
-        assert job.task is not None
-        start, stop = self._graph.get_range(job.task)
-        for key in keys:
-            payload = self._store.get_fragment(*key, job.task.part)
-            if payload is None or key in job.slices:
-                continue
-            try:
-                job.slices[key] = self._codec.decode_slice(payload, start, stop)
-            except DecodeError:
-                # Every executor sees the same bytes, so the result stays a pure function of them,
-                # and a voter that sends garbage cannot abort the round.
-                self._context.count_mark(Mark.SLICE_UNDECODABLE)
-                job.slices[key] = np.full(stop - start, ABSTAIN, np.int32)
+    def _count_slices(self, payloads: list[bytes], start: int, stop: int) -> Tally:
+        """Return the tally of `payloads`, in which an undecodable one counts as abstentions.
+
+        Every executor sees the same bytes, so the result stays a pure function of them, and a voter
+        that sends garbage cannot abort the round.
+        """
+        try:
+            return self._codec.count_slices(payloads, start, stop)
+        except DecodeError:
+            if middle := len(payloads) // 2:
+                halves = (payloads[:middle], payloads[middle:])
+                return merge_tallies([self._count_slices(half, start, stop) for half in halves])
+            self._context.count_mark(Mark.SLICE_UNDECODABLE)
+            return replace(self._codec.count_slices([], start, stop), voter_count=1)
 
     def _find_waiting_jobs(self, edge: Edge) -> list[_Job]:
         if self._is_current:  # a push can be the first news of a task

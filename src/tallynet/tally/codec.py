@@ -3,44 +3,48 @@
 A payload is a mode byte and a body:
 
 - 0, packed: class + 1 for each probe, in `class_count.bit_length()` bits (packing.py).
-- 1, dictionary: class + 1 for each probe, as one dictionary stream (entropy.py).
-- 2, delta: the streams of delta.py. Only a codec with the same reference can decode them.
+- 1, delta: the streams of delta.py. Slices use it, and labels that have no reference.
+- 2, changes: the body of changes.py. Labels that have a reference use it.
 
-The encoder uses mode 2 if it has a reference and mode 1 if not, unless mode 0 is at least as short.
+Mode 0 is used if it is at least as short as the other. Modes 1 and 2 need the same reference to
+decode; no reference is equivalent to one in which every label is ABSTAIN.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from enum import IntEnum
 from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
 
-from tallynet.tally.delta import read_delta, write_deltas
-from tallynet.tally.entropy import StreamReader, StreamWriter, check_limit
+from tallynet.tally.changes import decode_changes, encode_changes
+from tallynet.tally.delta import decode_delta, encode_delta
+from tallynet.tally.delta_counting import count_deltas
+from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.packing import compute_packed_size, pack_bits, unpack_bits
-from tallynet.tally.reference import ClassRanking, ProbeGroups, group_probes
+from tallynet.tally.reference import ClassRanking
 from tallynet.tally.vector import (
     ABSTAIN,
     DecodeError,
     Vector,
     VectorLengthError,
     check_class_range,
+    check_limit,
+    compute_boundaries,
     split_range,
 )
 
 MAXIMUM_PROBE_COUNT = 2**20
 MAXIMUM_CLASS_COUNT = 2**24
 
-# Up to this packed size, the histograms and the coder's state cost about what compression saves.
+# Up to this packed size, the headers of the other modes cost about what compression saves.
 _ALWAYS_PACKED_BYTES = 24
-_CACHED_RANGE_COUNT = 4
 
 
 class _Mode(IntEnum):
     PACKED = 0
-    DICTIONARY = 1
-    DELTA = 2
+    DELTA = 1
+    CHANGES = 2
 
 
 class VectorCodec:
@@ -62,7 +66,6 @@ class VectorCodec:
         if reference is not None:
             self._check_length(reference)
         self._packed_width = class_count.bit_length()
-        self._groups_by_range: dict[tuple[int, int], ProbeGroups] = {}
 
     @cached_property
     def ranking(self) -> ClassRanking:
@@ -72,56 +75,100 @@ class VectorCodec:
 
     def get_reference_labels(self, start: int, stop: int) -> Vector:
         """Return the reference labels of a range, which are all ABSTAIN without a reference."""
-        self._check_range(start, stop)
+        if not 0 <= start <= stop <= self.probe_count:
+            raise ValueError(f"range is {start}:{stop}; expected a part of 0:{self.probe_count}")
         if self.reference is None:
-            return np.full(stop - start, ABSTAIN, np.int32)
+            return np.broadcast_to(np.int32(ABSTAIN), stop - start)
         return self.reference[start:stop]
 
     def encode_slices(self, vector: Vector, slice_count: int) -> list[bytes]:
-        """Return an independent payload for each part of `split_range(0, probe_count, ...)`."""
+        """Return an independent payload for each part of `split_range(0, probe_count, ...)`.
+
+        The result is the same on every platform.
+        """
         self._check_length(vector)
-        check_class_range(vector, self.class_count)
-        return self._encode_parts(vector, 0, slice_count)
+        labels = self.get_reference_labels(0, self.probe_count)
+        return self._encode_parts(vector, labels, slice_count, _Mode.DELTA)
 
     def decode_slices(self, slices: Sequence[bytes]) -> Vector:
         """Invert `encode_slices`."""
         if not slices:
             raise DecodeError("received 0 slices; expected at least 1")
-        ranges = pairwise(split_range(0, self.probe_count, len(slices)))
-        parts = zip(slices, ranges, strict=True)
-        return np.concatenate([self.decode_labels(payload, *bounds) for payload, bounds in parts])
+        return self._decode_parts(slices, self.get_reference_labels(0, self.probe_count))
 
-    def decode_slice(self, payload: bytes, start: int, stop: int) -> Vector:
-        """Decode one payload of `encode_slices`. Later calls with the same range are faster."""
-        return self._decode_range(payload, start, stop, should_cache=True)
+    def count_slices(self, slices: Sequence[bytes], start: int, stop: int) -> Tally:
+        """Return the tally of one slice of each voter. Raise DecodeError if any is invalid."""
+        labels = self.get_reference_labels(start, stop)
+        messages, votes = [], []
+        for payload in slices:
+            if self._is_packed(payload, len(labels), _Mode.DELTA):
+                votes.append(self._unpack_part(payload, len(labels)))
+            else:
+                messages.append(payload[1:])
+        tallies = [count_deltas(messages, labels, start, self.ranking)] if messages else []
+        if votes or not messages:
+            matrix = np.array(votes, np.int32).reshape(len(votes), len(labels))
+            tallies.append(count_votes(matrix, start))
+        return merge_tallies(tallies)
 
     def encode_labels(self, labels: Vector, start: int = 0) -> bytes:
         """Return the payload of the probes `start` to `start` + `len(labels)` - 1."""
-        self._check_range(start, start + len(labels))
-        check_class_range(labels, self.class_count)
-        return self._encode_parts(labels, start, 1)[0]
+        reference = self.get_reference_labels(start, start + len(labels))
+        mode = _Mode.DELTA if self.reference is None else _Mode.CHANGES
+        return self._encode_parts(labels, reference, 1, mode)[0]
 
     def decode_labels(self, payload: bytes, start: int, stop: int) -> Vector:
         """Invert `encode_labels`."""
-        return self._decode_range(payload, start, stop, should_cache=False)
+        reference = self.get_reference_labels(start, stop)
+        if self.reference is None or self._is_packed(payload, stop - start, _Mode.CHANGES):
+            return self._decode_parts([payload], reference)
+        return decode_changes(payload[1:], reference, self.class_count)
 
-    def _encode_parts(self, vector: Vector, start: int, part_count: int) -> list[bytes]:
+    def _encode_parts(
+        self, vector: Vector, labels: Vector, part_count: int, mode: _Mode
+    ) -> list[bytes]:
+        check_class_range(vector, self.class_count)
         boundaries = split_range(0, len(vector), part_count)
-        parts = [vector[first:last] for first, last in pairwise(boundaries)]
-        if self._get_packed_size(max(map(len, parts))) <= _ALWAYS_PACKED_BYTES:
-            return [self._pack_part(part) for part in parts]
-        writers: Iterator[StreamWriter]
-        if self.reference is None:
-            mode, writers = _Mode.DICTIONARY, (_write_dictionary(part) for part in parts)
+        if self._get_packed_size(-(-len(vector) // part_count)) <= _ALWAYS_PACKED_BYTES:
+            return [self._pack_part(vector[start:stop]) for start, stop in pairwise(boundaries)]
+        if mode is _Mode.DELTA:
+            bodies = encode_delta(vector, labels, np.array(boundaries), self.ranking)
         else:
-            reference = self.reference[start : start + len(vector)]
-            mode, writers = _Mode.DELTA, write_deltas(vector, reference, boundaries, self.ranking)
-        payloads = []
-        for part, writer in zip(parts, writers, strict=True):
-            message, packed_size = writer.build_message(), self._get_packed_size(len(part))
-            is_compressed = max(len(message), _ALWAYS_PACKED_BYTES) < packed_size
-            payloads.append(bytes([mode]) + message if is_compressed else self._pack_part(part))
-        return payloads
+            bodies = [encode_changes(vector, labels, self.class_count)]
+        mode_byte = bytes([mode])
+        return [
+            mode_byte + body
+            if len(body) < self._get_packed_size(stop - start)
+            else self._pack_part(vector[start:stop])
+            for body, (start, stop) in zip(bodies, pairwise(boundaries), strict=True)
+        ]
+
+    def _decode_parts(self, payloads: Sequence[bytes], labels: Vector) -> Vector:
+        vector, boundaries = labels.copy(), split_range(0, len(labels), len(payloads))
+        messages, ranges = [], []
+        for payload, (start, stop) in zip(payloads, pairwise(boundaries), strict=True):
+            if self._is_packed(payload, stop - start, _Mode.DELTA):
+                vector[start:stop] = self._unpack_part(payload, stop - start)
+            else:
+                messages.append(payload[1:])
+                ranges.append((start, stop))
+        if messages:
+            lengths = np.array([stop - start for start, stop in ranges])
+            delta = decode_delta(messages, compute_boundaries(lengths), self.ranking)
+            order = self.ranking.sort_probes(labels, boundaries)
+            if len(messages) < len(payloads):
+                order = np.concatenate([order[start:stop] for start, stop in ranges])
+            vector[order.compress(delta.is_abstention)] = ABSTAIN
+            vector[order.take(delta.miss_indices)] = delta.miss_classes
+        return vector
+
+    def _is_packed(self, payload: bytes, count: int, other_mode: _Mode) -> bool:
+        """Raise DecodeError unless the size and the mode of `payload` are valid."""
+        if not 1 <= len(payload) <= 1 + self._get_packed_size(count):
+            raise DecodeError(f"a payload of {len(payload)} bytes cannot encode {count} probes")
+        if payload[0] != other_mode and payload[0] != _Mode.PACKED:
+            raise DecodeError(f"mode is {payload[0]}; expected {_Mode.PACKED} or {other_mode}")
+        return payload[0] != other_mode
 
     def _get_packed_size(self, count: int) -> int:
         return compute_packed_size(count, self._packed_width)
@@ -129,49 +176,13 @@ class VectorCodec:
     def _pack_part(self, part: Vector) -> bytes:
         return bytes([_Mode.PACKED]) + pack_bits(part - ABSTAIN, self._packed_width)
 
-    def _decode_range(self, payload: bytes, start: int, stop: int, should_cache: bool) -> Vector:
-        self._check_range(start, stop)
-        count = stop - start
-        if not 1 <= len(payload) <= 1 + self._get_packed_size(count):
-            raise DecodeError(f"a payload of {len(payload)} bytes cannot encode {count} probes")
-        mode, body = payload[0], bytes(payload[1:])
-        if mode == _Mode.PACKED:
-            values = unpack_bits(body, count, self._packed_width)
-            check_limit(values, self.class_count - ABSTAIN)
-            return values + ABSTAIN
-        reader = StreamReader(body)
-        if mode == _Mode.DICTIONARY:
-            values = reader.read_dictionary(count, self.class_count - ABSTAIN).astype(np.int32)
-            vector = values + ABSTAIN
-        elif mode == _Mode.DELTA and self.reference is not None:
-            vector = read_delta(reader, self._get_groups(start, stop, should_cache), self.ranking)
-        else:
-            raise DecodeError(f"mode {mode} is unknown, or invalid for this range and reference")
-        reader.check_end()
-        return vector
-
-    def _get_groups(self, start: int, stop: int, should_cache: bool) -> ProbeGroups:
-        groups = self._groups_by_range.get((start, stop))
-        if groups is None:
-            groups = group_probes(self.get_reference_labels(start, stop))
-            if should_cache:
-                if len(self._groups_by_range) == _CACHED_RANGE_COUNT:
-                    self._groups_by_range.clear()
-                self._groups_by_range[start, stop] = groups
-        return groups
+    def _unpack_part(self, payload: bytes, count: int) -> Vector:
+        values = unpack_bits(payload[1:], count, self._packed_width)
+        check_limit(values, self.class_count - ABSTAIN)
+        return values + ABSTAIN
 
     def _check_length(self, vector: Vector) -> None:
         if len(vector) != self.probe_count:
             raise VectorLengthError(
                 f"vector has {len(vector)} elements; expected {self.probe_count}"
             )
-
-    def _check_range(self, start: int, stop: int) -> None:
-        if not 0 <= start <= stop <= self.probe_count:
-            raise ValueError(f"range is {start}:{stop}; expected a part of 0:{self.probe_count}")
-
-
-def _write_dictionary(part: Vector) -> StreamWriter:
-    writer = StreamWriter()
-    writer.write_dictionary(part.astype(np.int64) - ABSTAIN)
-    return writer

@@ -1,132 +1,118 @@
-"""The streams of a vector that is coded against the reference labels.
+"""The streams of a vector that is coded against reference labels.
 
-Probes with equal reference labels tend to have similar contexts, so a voter tends to abstain on all
-of them or to miss them with the same class. Each probe has an outcome: abstention, match (with its
-reference label) or miss. In the order of ProbeGroups, the streams are:
+Probes with equal labels tend to have similar contexts, so a voter tends to treat them alike. The
+probes of each part are therefore in the order of `ClassRanking.sort_probes`, which gives long runs.
+A *miss* is a class other than the probe's label, and an *abstention* is ABSTAIN on a probe that has
+a label. The message of a part (entropy.py) has these streams:
 
-1. The outcome of each group of one probe.
-2. For each larger group: all abstentions, all matches, or anything else.
-3. The outcome of each probe of the groups of the third kind.
-4. For each miss that is not the first of its group: whether it repeats the previous miss.
-5. A flag, then the class rank of each miss that is not such a repeat: as a dictionary if the flag
-   is set, and as integers if not.
+- 1, 2 (runs.py): for each probe, whether it is a miss.
+- 3, 4 (runs.py): for each probe, whether it is an abstention. The value at a miss is ignored.
+- 5, 6 (runs.py): for each miss, whether it is coded as a repeat of the previous one.
+- 7, 8 (dictionary.py): the class rank of each other miss.
 
-journal/codec.md has the gain of each stream.
+journal/codec.md has the gain of each.
 """
 
-from collections.abc import Iterator
-from itertools import pairwise
-from typing import TypeVar
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from tallynet.tally.entropy import StreamReader, StreamWriter
-from tallynet.tally.reference import ClassRanking, ProbeGroups, group_probes
-from tallynet.tally.vector import ABSTAIN, IntegerArray, Vector, find_run_boundaries
+from tallynet.tally.dictionary import decode_ranks, encode_ranks
+from tallynet.tally.entropy import Stream, decode_streams, encode_streams
+from tallynet.tally.reference import ClassRanking
+from tallynet.tally.runs import decode_flags, encode_runs, find_runs
+from tallynet.tally.vector import (
+    ABSTAIN,
+    DecodeError,
+    Flags,
+    IntegerArray,
+    Vector,
+    compute_boundaries,
+    compute_lengths,
+)
 
-_Integer = TypeVar("_Integer", np.int32, np.int64)
-
-_ABSTENTION, _MATCH, _MISS = range(3)
-_OUTCOME_COUNT = 3
-_MIXED = 3  # In memory only: the value 2 of stream 2, as distinct from a miss of stream 1.
-_KINDS_BY_SYMBOL = np.array([_ABSTENTION, _MATCH, _MIXED], np.int32)
-# A dictionary is used if the share of distinct ranks is below this value (journal/codec.md).
-_DICTIONARY_DISTINCT_PERCENT = 40
-
-
-def write_deltas(
-    vector: Vector, reference: Vector, boundaries: list[int], ranking: ClassRanking
-) -> Iterator[StreamWriter]:
-    """Yield the streams of each part of `vector`. All parts share one pass of array operations."""
-    groups = group_probes(reference, boundaries)
-    classes = vector.take(groups.order)
-    outcomes = (classes != groups.labels).astype(np.int32)
-    outcomes += _MATCH
-    outcomes *= classes != ABSTAIN
-    # Bit o of a group's mask is set if one of its probes has the outcome o.
-    masks = np.bitwise_or.reduceat(1 << outcomes, groups.starts)
-    kinds = np.minimum(masks - 1, _MISS)
-    mixed_probes = ((kinds == _MISS) & (groups.sizes > 1)).repeat(groups.sizes).nonzero()[0]
-    group_boundaries = groups.starts.searchsorted(boundaries)
-
-    misses = (outcomes == _MISS).nonzero()[0]
-    miss_boundaries = misses.searchsorted(boundaries)
-    classes = classes.take(misses)
-    # The extra element is for the last of `miss_boundaries`.
-    is_new = np.ones(len(misses) + 1, np.bool_)
-    is_new[1:][_find_followers(groups, misses)] = False
-    is_new[miss_boundaries] = True
-    followers = (~is_new).nonzero()[0]
-    is_new[followers] = classes.take(followers) != classes.take(followers - 1)
-    new_misses = is_new[:-1].nonzero()[0]
-
-    for singles, multiples, mixed, repeats, ranks in zip(
-        _split_selection(kinds, groups.single_groups, group_boundaries),
-        _split_selection(kinds, groups.multiple_groups, group_boundaries),
-        _split_selection(outcomes, mixed_probes, np.array(boundaries)),
-        _split_selection((~is_new).astype(np.int32), followers, miss_boundaries),
-        _split_selection(ranking.get_ranks(classes), new_misses, miss_boundaries),
-        strict=True,
-    ):
-        writer = StreamWriter()
-        for symbols in (singles, multiples, mixed):
-            writer.write_symbols(symbols, _OUTCOME_COUNT)
-        writer.write_symbols(repeats, 2)
-        _write_ranks(writer, ranks)
-        yield writer
+_STREAM_COUNT = 8
+# Rarer repeats are coincidences of frequent classes, whose ranks are shorter than a run.
+_MINIMUM_REPEAT_PERCENT = 10
 
 
-def _split_selection(
-    values: NDArray[_Integer], indices: IntegerArray, boundaries: IntegerArray
-) -> list[NDArray[_Integer]]:
-    """Return `values[indices]`, split where the ascending `indices` cross `boundaries`."""
-    selection = values.take(indices)
-    return [selection[a:b] for a, b in pairwise(indices.searchsorted(boundaries).tolist())]
+class Delta(NamedTuple):
+    """How consecutive parts, each in the order of `sort_probes`, differ from their labels."""
+
+    is_abstention: Flags
+    miss_indices: IntegerArray
+    miss_classes: Vector
 
 
-def read_delta(reader: StreamReader, groups: ProbeGroups, ranking: ClassRanking) -> Vector:
-    kinds = np.empty(len(groups.sizes), np.int32)
-    kinds[groups.single_groups] = reader.read_symbols(len(groups.single_groups), _OUTCOME_COUNT)
-    multiple_kinds = reader.read_symbols(len(groups.multiple_groups), _OUTCOME_COUNT)
-    kinds[groups.multiple_groups] = _KINDS_BY_SYMBOL.take(multiple_kinds)
-    outcomes = kinds.repeat(groups.sizes)
-    mixed_probes = (outcomes == _MIXED).nonzero()[0]
-    outcomes[mixed_probes] = reader.read_symbols(len(mixed_probes), _OUTCOME_COUNT)
-    # ABSTAIN has all bits set. Unlike np.where, this has no branch to mispredict.
-    classes = groups.labels | ((outcomes - _MATCH) >> 31)
-
-    misses = (outcomes == _MISS).nonzero()[0]
-    followers = _find_followers(groups, misses)
-    # A miss takes the next rank of stream 5 (a step of 1) unless it is a repeat (a step of 0).
-    steps = np.ones(len(misses), np.intp)
-    steps[1:][followers] = 1 - reader.read_symbols(len(followers), 2)
-    new_classes = ranking.get_classes(_read_ranks(reader, int(np.count_nonzero(steps)), ranking))
-    steps[:1] = 0
-    classes[misses] = new_classes.take(steps.cumsum())
-    vector = np.empty_like(classes)
-    vector[groups.order] = classes
-    return vector
+def encode_delta(
+    vector: Vector, labels: Vector, boundaries: IntegerArray, ranking: ClassRanking
+) -> list[bytes]:
+    """Return a message for each part of `vector`."""
+    # Each step frees its arrays before the next, since fresh memory costs more than the arithmetic.
+    return encode_streams(
+        _build_streams(_compute_delta(vector, labels, boundaries, ranking), boundaries, ranking)
+    )
 
 
-def _write_ranks(writer: StreamWriter, ranks: IntegerArray) -> None:
-    distinct_count = len(find_run_boundaries(np.sort(ranks))) - 1
-    uses_dictionary = 100 * distinct_count < _DICTIONARY_DISTINCT_PERCENT * len(ranks)
-    writer.write_flag(uses_dictionary)
-    if uses_dictionary:
-        writer.write_dictionary(ranks)
-    else:
-        writer.write_integers(ranks)
+def decode_delta(
+    messages: Sequence[bytes], boundaries: IntegerArray, ranking: ClassRanking
+) -> Delta:
+    """Return the delta that `messages` encode. Raise DecodeError if any of them is invalid."""
+    streams = decode_streams(messages, _STREAM_COUNT)
+    is_miss = decode_flags(streams[0], streams[1], boundaries)
+    is_abstention = decode_flags(streams[2], streams[3], boundaries) > is_miss
+    repeat_gaps, repeat_lengths, dictionary, indices = streams[4:]
+    classes = ranking.get_classes(decode_ranks(dictionary, indices, ranking.rank_count))
+    miss_indices = is_miss.nonzero()[0]
+    miss_boundaries = miss_indices.searchsorted(boundaries)
+    is_repeat = decode_flags(repeat_gaps, repeat_lengths, miss_boundaries)
+    repeat_counts = compute_boundaries(repeat_lengths.values + 1).take(repeat_lengths.boundaries)
+    if np.count_nonzero(miss_boundaries - repeat_counts != indices.boundaries):
+        raise DecodeError("a message's number of classes does not match its misses")
+    if len(classes) < len(miss_indices):
+        first_misses = miss_boundaries[:-1][compute_lengths(miss_boundaries) > 0]
+        if np.count_nonzero(is_repeat.take(first_misses)):
+            raise DecodeError("the first miss of a message is a repeat")
+        classes = classes.take((~is_repeat).cumsum() - 1)
+    return Delta(is_abstention, miss_indices, classes)
 
 
-def _read_ranks(reader: StreamReader, count: int, ranking: ClassRanking) -> IntegerArray:
-    if reader.read_flag():
-        return reader.read_dictionary(count, ranking.rank_count)
-    return reader.read_integers(count)
+def _compute_delta(
+    vector: Vector, labels: Vector, boundaries: IntegerArray, ranking: ClassRanking
+) -> Delta:
+    order = ranking.sort_probes(labels, boundaries.tolist())
+    # 0 for a match, 1 for an abstention and 2 for a miss.
+    outcomes = (vector != labels).view(np.uint8) * ((vector != ABSTAIN).view(np.uint8) + 1)
+    outcomes = outcomes.take(order)
+    miss_indices = (outcomes == 2).nonzero()[0]
+    return Delta(outcomes == 1, miss_indices, vector.take(order.take(miss_indices)))
 
 
-def _find_followers(groups: ProbeGroups, misses: IntegerArray) -> IntegerArray:
-    """Return each index i for which `misses[i]` and `misses[i + 1]` are in the same group."""
-    labels = groups.labels.take(misses)
-    followers: IntegerArray = (labels[1:] == labels[:-1]).nonzero()[0]
-    return followers
+def _build_streams(delta: Delta, boundaries: IntegerArray, ranking: ClassRanking) -> list[Stream]:
+    is_abstention, miss_indices, misses = delta
+    is_miss = np.zeros(len(is_abstention), np.bool_)
+    is_miss[miss_indices] = True
+    starts, stops = miss_runs = find_runs(is_miss, boundaries)
+    # A miss copies the preceding flag, so that it interrupts no run of abstentions.
+    is_abstention[miss_indices] = is_abstention.take(starts - 1).repeat(stops - starts)
+
+    miss_boundaries = miss_indices.searchsorted(boundaries)
+    is_repeat = _find_repeats(misses, miss_boundaries)
+    new_misses = (~is_repeat).nonzero()[0]
+    ranks = ranking.get_ranks(misses.take(new_misses))
+    return [
+        *encode_runs(miss_runs, boundaries),
+        *encode_runs(find_runs(is_abstention, boundaries), boundaries),
+        *encode_runs(find_runs(is_repeat, miss_boundaries), miss_boundaries),
+        *encode_ranks(Stream(ranks, new_misses.searchsorted(miss_boundaries)), ranking),
+    ]
+
+
+def _find_repeats(misses: Vector, boundaries: IntegerArray) -> Flags:
+    is_repeat = np.empty(len(misses) + 1, np.bool_)  # with an element for the last boundary
+    np.equal(misses[1:], misses[:-1], out=is_repeat[1:-1])
+    is_repeat[boundaries] = False
+    if 100 * np.count_nonzero(is_repeat) < _MINIMUM_REPEAT_PERCENT * len(misses):
+        is_repeat.fill(False)
+    return is_repeat[:-1]

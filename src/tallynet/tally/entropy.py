@@ -1,226 +1,220 @@
-"""Streams of symbols and integers in one ANS message.
+"""Messages that consist of integer streams, in an Exp-Golomb-like code.
 
-The coder is rANS with a 64-bit state, 32-bit words and 24-bit probabilities. It starts in the state
-2^24, and a message is its words in little-endian order without trailing zero bytes. Every model
-consists of integer frequencies that sum to exactly 2^24, so no rounding in the library or the CPU
-can change a message. tests/tally/test_entropy.py compares it with a plain Python coder.
+One pass of array operations codes a whole batch of messages, and each message decodes alone.
+
+Each stream of a message has a parameter k. An integer of bit length b has the *prefix*
+max(b - k, 0), and a *suffix* of its max(b - 1, k) lowest bits. A message has three sections, each
+padded with zeros to a whole byte:
+
+1. The header: a width w in 5 bits; the size of section 2 and the length of each stream, in w bits
+   each; the parameter of each stream, in 5 bits each.
+2. The prefix of each integer, stream by stream, as that many 0 bits and then a 1 bit.
+3. The suffix of each integer, in the same order.
+
+tests/tally/test_entropy.py has a plain Python encoder.
 """
 
-from bisect import bisect_left
-from functools import lru_cache
-from typing import Any
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import NamedTuple
 
-import constriction  # type: ignore[import-untyped]
 import numpy as np
-from numpy.typing import NDArray
 
-from tallynet.tally.vector import DecodeError, IntegerArray, find_run_boundaries
+from tallynet.tally.packing import (
+    MAXIMUM_FIELD_WIDTH,
+    build_bitmap,
+    clear_high_bits,
+    read_fields,
+    unpack_bitmap,
+    write_fields,
+)
+from tallynet.tally.vector import (
+    DecodeError,
+    IntegerArray,
+    Integers,
+    Vector,
+    check_limit,
+    compute_boundaries,
+    compute_lengths,
+)
 
-Symbols = NDArray[np.int32]
-_Model = Any
-
-_AnsCoder = constriction.stream.stack.AnsCoder
-_Categorical = constriction.stream.model.Categorical
-_Uniform = constriction.stream.model.Uniform
-
-_PRECISION = 24
-_INITIAL_WORDS = np.array([1 << _PRECISION], np.uint32)
-_WORD_TYPE = np.dtype("<u4")
-
-# Integers are below 2^48: room for a 25-bit class rank times 2^20 probes.
-_MAXIMUM_BIT_LENGTH = 48
-_SIX_BIT_MODEL = _Uniform(64)
-_FLAG_MODEL = _Uniform(2)
-_UNIFORM_FAMILY = _Uniform()
-# Indexed by bit length: the smallest integer, and the radix of the digit at each shift.
-_MINIMUM_VALUES = (1 << np.arange(_MAXIMUM_BIT_LENGTH + 1)) >> 1
-_DIGIT_RADIXES = {
-    shift: np.minimum(_MINIMUM_VALUES >> shift, 1 << _PRECISION).astype(np.int32)
-    for shift in range(0, _MAXIMUM_BIT_LENGTH, _PRECISION)
-}
-
-# A histogram is sent as a 4-bit level per symbol, with weight level^3. Cubes cover ratios of
-# 1:3375, in steps that are finest for the frequent symbols.
-_LEVEL_COUNT = 16
-_LEVEL_MODEL = _Uniform(_LEVEL_COUNT)
-_LEVEL_THRESHOLDS = [0] + [(2 * level + 1) ** 3 for level in range(1, _LEVEL_COUNT - 1)]
-_THRESHOLD_SCALE = (2 * (_LEVEL_COUNT - 1)) ** 3
+_PARAMETER_WIDTH = 5
 
 
-def _build_model(weights: list[int]) -> _Model:
-    """Return the model of 2 or more `weights`, whose sum is 1 to 2^24 - len(weights)."""
-    # The library adds 1 to each frequency. The first symbol of maximum weight gets the remainder.
-    unit, remainder = divmod((1 << _PRECISION) - len(weights), sum(weights))
-    frequencies = [weight * unit for weight in weights]
-    frequencies[weights.index(max(weights))] += remainder
-    return _Categorical(np.array(frequencies, np.float64), perfect=False)
+class Stream(NamedTuple):
+    """One stream of a batch. Message i has `values[boundaries[i]:boundaries[i + 1]]`."""
+
+    values: Integers  # 0 to 2^48 - 1
+    boundaries: IntegerArray
 
 
-@lru_cache(maxsize=256)
-def _build_level_model(levels: tuple[int, ...]) -> _Model:
-    if not any(levels):
-        raise DecodeError("a histogram is empty")
-    return _build_model([level * level * level for level in levels])
+def encode_streams(streams: Sequence[Stream]) -> list[bytes]:
+    """Return each message of a batch."""
+    # A segment is one stream of one message. Arrays of segments are indexed [stream, message].
+    lengths = compute_lengths(np.array([stream.boundaries for stream in streams]))
+    values = np.concatenate([stream.values for stream in streams], dtype=np.int64)
+    parameters, prefixes, suffixes = _split_integers(values, lengths)
+
+    counts = np.concatenate([prefixes.sizes[None], lengths])
+    count_widths = compute_bit_lengths(counts.max(axis=0))
+    header: IntegerArray = np.concatenate([count_widths[None], counts, parameters], dtype=np.int64)
+    header_offsets = _compute_header_offsets(count_widths, len(streams))
+    header_sizes = (header_offsets[-1] + 7) >> 3
+    boundaries = compute_boundaries(header_sizes + prefixes.sizes + suffixes.sizes)
+    prefix_starts, size = boundaries[:-1] + header_sizes, int(boundaries[-1])
+
+    data = write_fields((header_offsets[:-1] + 8 * boundaries[:-1]).ravel(), header.ravel(), size)
+    data |= build_bitmap(prefixes.move_offsets(prefix_starts, True), size)
+    data |= write_fields(suffixes.move_offsets(prefix_starts + prefixes.sizes), values, size)
+    messages = data.tobytes()
+    return [messages[start:stop] for start, stop in pairwise(boundaries.tolist())]
 
 
-class StreamWriter:
-    """Collects streams for a StreamReader. Stream lengths are not part of the message."""
+def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]:
+    """Invert `encode_streams`. Time and memory are linear in the size of the messages.
 
-    def __init__(self) -> None:
-        self._operations: list[tuple[Any, ...]] = []
-
-    def write_symbols(self, symbols: Symbols, alphabet_size: int) -> None:
-        """Write a histogram, then `symbols` in 0 to `alphabet_size` - 1 (at least 2 values)."""
-        if len(symbols):
-            counts = np.bincount(symbols, minlength=alphabet_size).tolist()
-            maximum = max(counts)
-            levels = tuple(
-                [
-                    bisect_left(_LEVEL_THRESHOLDS, -(-c * _THRESHOLD_SCALE // maximum))
-                    for c in counts
-                ]
-            )
-            self._operations.append((np.array(levels, np.int32), _LEVEL_MODEL))
-            self._operations.append((symbols, _build_level_model(levels)))
-
-    def write_integers(self, values: IntegerArray) -> None:
-        """Write non-negative `values`: their bit lengths as symbols, then their other bits."""
-        if len(values):
-            bit_lengths = np.frexp(values)[1]  # Exact, since the values are below 2^53.
-            maximum_bit_length = int(bit_lengths.max())
-            self._operations.append((maximum_bit_length, _SIX_BIT_MODEL))
-            if maximum_bit_length:
-                self.write_symbols(bit_lengths, maximum_bit_length + 1)
-            for shift, indices, sizes in _list_digits(bit_lengths, maximum_bit_length):
-                digits = (values.take(indices) >> shift).astype(np.int32) & (sizes - 1)
-                self._operations.append((digits, _UNIFORM_FAMILY, sizes))
-
-    def write_flag(self, flag: bool) -> None:
-        self._operations.append((int(flag), _FLAG_MODEL))
-
-    def write_count(self, count: int) -> None:
-        """Write one non-negative integer: its bit length, then its bits in groups of 6."""
-        self._operations.append((count.bit_length(), _SIX_BIT_MODEL))
-        for shift in range(0, count.bit_length(), 6):
-            self._operations.append((count >> shift & 63, _SIX_BIT_MODEL))
-
-    def write_dictionary(self, values: IntegerArray) -> None:
-        """Write 1 to 2^23 non-negative `values`: the distinct ones, their counts, then indices."""
-        order = values.argsort()
-        sorted_values = values.take(order)
-        boundaries = find_run_boundaries(sorted_values)
-        distinct_values, counts = (
-            sorted_values.take(boundaries[:-1]),
-            boundaries[1:] - boundaries[:-1],
-        )
-        self.write_count(len(counts))
-        self.write_integers(compute_gaps(distinct_values))
-        if len(counts) > 1:
-            self.write_integers(counts - 1)
-            indices = np.empty(len(values), np.int32)
-            indices[order] = np.arange(len(counts), dtype=np.int32).repeat(counts)
-            self._operations.append((indices, _build_model(counts.tolist())))
-
-    def build_message(self) -> bytes:
-        coder = _AnsCoder(_INITIAL_WORDS)
-        for operation in reversed(self._operations):
-            coder.encode_reverse(*operation)
-        words: NDArray[np.uint32] = coder.get_compressed()
-        return words.astype(_WORD_TYPE, copy=False).tobytes().rstrip(b"\0")
-
-
-class StreamReader:
-    """Reads the streams of a StreamWriter in order. Time and memory are linear in each `count`."""
-
-    def __init__(self, message: bytes) -> None:
-        message = message.rstrip(b"\0")
-        words = np.frombuffer(message + bytes(-len(message) % _WORD_TYPE.itemsize), _WORD_TYPE)
-        self._coder = _AnsCoder(words.astype(np.uint32, copy=False))
-
-    def read_symbols(self, count: int, alphabet_size: int) -> Symbols:
-        if not count:
-            return np.zeros(0, np.int32)
-        levels = tuple(self._coder.decode(_LEVEL_MODEL, alphabet_size).tolist())
-        symbols: Symbols = self._coder.decode(_build_level_model(levels), count)
-        return symbols
-
-    def read_integers(self, count: int) -> IntegerArray:
-        maximum_bit_length = self._read_bit_length() if count else 0
-        if not maximum_bit_length:
-            return np.zeros(count, np.int64)
-        bit_lengths = self.read_symbols(count, maximum_bit_length + 1)
-        values = _MINIMUM_VALUES.take(bit_lengths)
-        for shift, indices, sizes in _list_digits(bit_lengths, maximum_bit_length):
-            values[indices] += self._coder.decode(_UNIFORM_FAMILY, sizes).astype(np.int64) << shift
-        return values
-
-    def read_flag(self) -> bool:
-        return bool(self._coder.decode(_FLAG_MODEL))
-
-    def read_count(self, maximum: int) -> int:
-        shifts = range(0, self._read_bit_length(), 6)
-        count: int = sum(self._coder.decode(_SIX_BIT_MODEL) << shift for shift in shifts)
-        if count > maximum:
-            raise DecodeError(f"a count is {count}; expected at most {maximum}")
-        return count
-
-    def read_dictionary(self, count: int, limit: int) -> IntegerArray:
-        """Return `count` values below `limit`."""
-        distinct_count = self.read_count(count)
-        distinct_values = accumulate_gaps(self.read_integers(distinct_count), limit)
-        if distinct_count == 1:
-            return distinct_values.repeat(count)
-        counts = np.minimum(self.read_integers(distinct_count), count) + 1
-        if not distinct_count or counts.sum() != count:
-            raise DecodeError(f"the dictionary is empty, or its counts do not sum to {count}")
-        values: IntegerArray = distinct_values.take(
-            self._coder.decode(_build_model(counts.tolist()), count)
-        )
-        return values
-
-    def check_end(self) -> None:
-        """Raise DecodeError unless the streams that were read are exactly the message."""
-        if self._coder.get_compressed().tobytes() != _INITIAL_WORDS.tobytes():
-            raise DecodeError("the message is truncated, too long or corrupt")
-
-    def _read_bit_length(self) -> int:
-        bit_length: int = self._coder.decode(_SIX_BIT_MODEL)
-        if bit_length > _MAXIMUM_BIT_LENGTH:
-            raise DecodeError(f"a bit length is {bit_length}; the limit is {_MAXIMUM_BIT_LENGTH}")
-        return bit_length
-
-
-def _list_digits(
-    bit_lengths: Symbols, maximum_bit_length: int
-) -> list[tuple[int, NDArray[np.intp], Symbols]]:
-    """Split the bits after each leading 1 into digits of at most 24 bits, the coder's limit.
-
-    Return, per digit: its shift, the indices of the integers that have it, and their radixes.
+    Raise DecodeError if any message is invalid.
     """
-    digits = []
-    for shift in range(0, maximum_bit_length - 1, _PRECISION):
-        indices = (bit_lengths > shift + 1).nonzero()[0]
-        radixes = _DIGIT_RADIXES[shift].take(bit_lengths.take(indices))
-        digits.append((shift, indices, radixes))
-    return digits
+    data, sizes = b"".join(messages), np.array([len(message) for message in messages])
+    starts = compute_boundaries(sizes)[:-1]
+    count_widths = np.array(
+        [message[0] % 2**_PARAMETER_WIDTH if message else 0 for message in messages]
+    )
+    header_offsets = _compute_header_offsets(count_widths, stream_count)
+    header_sizes = (header_offsets[-1] + 7) >> 3
+    if np.count_nonzero(header_sizes > sizes):
+        raise DecodeError("a message is shorter than its header")
+    header = read_fields(
+        data, header_offsets[1:-1] + 8 * starts, header_offsets[2:] - header_offsets[1:-1]
+    )
+    prefix_sizes, lengths, parameters = header[0], header[1:-stream_count], header[-stream_count:]
+    suffix_sizes = sizes - header_sizes - prefix_sizes
+    if np.count_nonzero(suffix_sizes < 0):
+        raise DecodeError("a message is shorter than its prefixes")
+    prefix_starts = starts + header_sizes
+
+    widths = _read_prefixes(data, prefix_starts, prefix_sizes, lengths)
+    has_leading_bit = widths > 0
+    widths += parameters.astype(np.int32).repeat(lengths.ravel())
+    widths -= has_leading_bit
+    check_limit(widths, MAXIMUM_FIELD_WIDTH)
+    suffixes = _Section(widths, lengths)
+    if np.count_nonzero(suffixes.sizes != suffix_sizes):
+        raise DecodeError("a message's size does not match the widths of its suffixes")
+    values = read_fields(data, suffixes.move_offsets(prefix_starts + prefix_sizes), widths)
+    values |= np.left_shift(has_leading_bit, widths, dtype=np.int64)
+
+    boundaries = compute_boundaries(lengths.T).T
+    ranges = pairwise(compute_boundaries(boundaries[:, -1]).tolist())
+    return [Stream(values[a:b], row) for (a, b), row in zip(ranges, boundaries, strict=True)]
 
 
-def compute_gaps(ascending_values: IntegerArray) -> IntegerArray:
-    """Return the number of non-negative integers skipped before each of the distinct values."""
-    gaps = ascending_values.copy()
-    gaps[1:] -= ascending_values[:-1] + 1
-    return gaps
+class _Section:
+    """The layout of the prefixes or the suffixes of a batch, given the width of each field."""
+
+    def __init__(self, widths: Integers, lengths: IntegerArray) -> None:
+        self._lengths = lengths.ravel()
+        self._offsets = compute_boundaries(widths)
+        segment_offsets = self._offsets.take(compute_boundaries(self._lengths))
+        # The bit offset of each segment within the section of its message.
+        local_offsets = compute_boundaries(compute_lengths(segment_offsets).reshape(lengths.shape))
+        self._shifts = local_offsets[:-1] - segment_offsets[:-1].reshape(lengths.shape)
+        self.sizes = (local_offsets[-1] + 7) >> 3  # in bytes, per message
+
+    def move_offsets(self, starts: IntegerArray, is_end: bool = False) -> Integers:
+        """Return each field's bit offset, given the byte at which each message's section starts."""
+        offsets = self._offsets[1:] if is_end else self._offsets[:-1]
+        offsets += (self._shifts + 8 * starts - is_end).astype(np.int32).repeat(self._lengths)
+        return offsets
 
 
-def accumulate_gaps(gaps: IntegerArray, limit: int) -> IntegerArray:
-    """Invert `compute_gaps`. Raise DecodeError unless every value is below `limit`."""
-    values: IntegerArray = (gaps + 1).cumsum() - 1
-    # Gaps are below 2^48, so a sum exceeds the limit before it overflows.
-    check_limit(values, limit)
+def _split_integers(
+    values: IntegerArray, lengths: IntegerArray
+) -> tuple[IntegerArray, _Section, _Section]:
+    """Reduce `values` to their suffixes. Return the parameters and the layout of both sections."""
+    bit_lengths = compute_bit_lengths(values)
+    parameters = _select_parameters(bit_lengths, lengths.ravel())
+    widths = parameters.astype(np.int32).repeat(lengths.ravel())
+    prefix_widths = np.maximum(bit_lengths, widths)
+    prefix_widths -= widths
+    prefix_widths += 1
+    bit_lengths -= 1
+    np.maximum(bit_lengths, widths, out=widths)
+    clear_high_bits(values, widths)
+    return (
+        parameters.reshape(lengths.shape),
+        _Section(prefix_widths, lengths),
+        _Section(widths, lengths),
+    )
+
+
+def _select_parameters(bit_lengths: Integers, lengths: IntegerArray) -> IntegerArray:
+    """Return the lowest parameter that minimizes the size of each segment."""
+    bin_count = int(bit_lengths.max(initial=0)) + 2
+    bins = np.arange(0, len(lengths) * bin_count, bin_count).repeat(lengths)
+    bins += bit_lengths
+    totals = np.bincount(bins, minlength=len(lengths) * bin_count).reshape(-1, bin_count).cumsum(1)
+    # Raising k by 1 adds a bit for each bit length up to k, and saves one for each above k + 1.
+    parameters: IntegerArray = (totals[:, :-1] + totals[:, 1:] >= lengths[:, None]).argmax(axis=1)
+    np.minimum(parameters, 2**_PARAMETER_WIDTH - 1, out=parameters)
+    return parameters
+
+
+def _compute_header_offsets(count_widths: Integers, stream_count: int) -> IntegerArray:
+    """Return the bit offset of each header field and of the header's end, as [field, message]."""
+    widths = np.full((2 + 2 * stream_count, len(count_widths)), _PARAMETER_WIDTH)
+    widths[1 : 2 + stream_count] = count_widths
+    return compute_boundaries(widths)
+
+
+def _read_prefixes(
+    data: bytes, starts: IntegerArray, sizes: IntegerArray, lengths: IntegerArray
+) -> Integers:
+    """Return the prefixes of the given sections of `data`, in order of stream and then message."""
+    ranges = zip(starts.tolist(), (starts + sizes).tolist(), strict=True)
+    ones = unpack_bitmap(b"".join([data[start:stop] for start, stop in ranges])).nonzero()[0]
+    origins = 8 * compute_boundaries(sizes)
+    boundaries, local_starts = ones.searchsorted(origins), compute_boundaries(lengths)
+    if np.count_nonzero(compute_lengths(boundaries) != local_starts[-1]):
+        raise DecodeError("a message's number of prefixes does not match its header")
+    ones = ones.astype(np.int32)
+    prefixes = compute_gaps(ones, boundaries, origins)
+    if len(sizes) == 1:
+        return prefixes
+    shifts = (local_starts[:-1] + boundaries[:-1]).ravel() - compute_boundaries(lengths.ravel())[
+        :-1
+    ]
+    indices = shifts.repeat(lengths.ravel())
+    indices += np.arange(len(ones))
+    return prefixes.take(indices)
+
+
+def compute_gaps(
+    values: IntegerArray, boundaries: IntegerArray, origins: IntegerArray | int
+) -> IntegerArray:
+    """Return the number of integers skipped before each of the strictly ascending `values`.
+
+    The count restarts at each of `boundaries`, from the origin of the same index.
+    """
+    minimums = np.empty(len(values) + 1, values.dtype)
+    np.add(values, 1, out=minimums[1:])
+    minimums[boundaries] = origins  # Of equal boundaries the last one applies.
+    return np.subtract(values, minimums[:-1], out=minimums[:-1])
+
+
+def accumulate_gaps(
+    gaps: Stream, origins: IntegerArray | int, range_lengths: IntegerArray | int
+) -> Integers:
+    """Invert `compute_gaps`. Raise DecodeError unless each value is below origin + range length."""
+    sums = compute_boundaries(gaps.values + 1)
+    bases = sums.take(gaps.boundaries)
+    # No gap is near 2^63, so a sum that overflows is negative.
+    if sums.min() < 0 or np.count_nonzero(compute_lengths(bases) > range_lengths):
+        raise DecodeError("the gaps of a message exceed their range")
+    values = (origins - 1 - bases[:-1]).repeat(compute_lengths(gaps.boundaries))
+    values += sums[1:]
     return values
 
 
-def check_limit(values: Symbols | IntegerArray, limit: int) -> None:
-    """Raise DecodeError unless every value is below `limit`."""
-    if np.count_nonzero(values >= limit):
-        raise DecodeError(f"a decoded value is {values.max()}; expected less than {limit}")
+def compute_bit_lengths(values: Integers) -> Vector:
+    return np.frexp(values)[1]  # Exact, since the values are below 2^53.

@@ -1,11 +1,56 @@
-"""Integer encodings without a model: fixed-width bit packing and LEB128."""
+"""Non-negative integers as bit fields. Bit i of a byte string is bit i % 8 of its byte i // 8."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tallynet.tally.vector import DecodeError
+from tallynet.tally.vector import DecodeError, IntegerArray, Integers
 
+# A field is accessed through the 64-bit word that starts at the 16-bit unit of its first bit.
+MAXIMUM_FIELD_WIDTH = 48
+_UNITS_PER_WORD = 4
 _MAXIMUM_VARINT_BITS = 49
+
+
+def write_fields(offsets: Integers, values: IntegerArray, size: int) -> NDArray[np.uint8]:
+    """Return `size` bytes that have each of `values` at its bit offset, and zeros elsewhere.
+
+    The fields must not overlap. Both arrays are overwritten.
+    """
+    values <<= offsets & 15
+    offsets >>= 4
+    words = np.zeros(size // 2 + 1, "<i8")
+    np.add.at(words, offsets, values)
+    parts = words.view("<u2").reshape(-1, _UNITS_PER_WORD)
+    units = parts[:, 0].copy()
+    for index in range(1, _UNITS_PER_WORD):
+        units[index:] |= parts[:-index, index]
+    return units.view(np.uint8)[:size]
+
+
+def read_fields(data: bytes, offsets: Integers, widths: Integers) -> IntegerArray:
+    """Return the fields at the bit `offsets`, which must be within `data`."""
+    words: IntegerArray = np.ndarray(len(data) // 2 + 1, "<i8", data + bytes(8), strides=(2,))
+    values = words.take(offsets >> 4)
+    values >>= offsets & 15
+    clear_high_bits(values, widths)
+    return values
+
+
+def clear_high_bits(values: IntegerArray, widths: Integers) -> None:
+    """Keep the lowest `widths` bits of each of `values`."""
+    masks = np.left_shift(-1, widths, dtype=np.int64)
+    values &= np.invert(masks, out=masks)
+
+
+def build_bitmap(indices: Integers, size: int) -> NDArray[np.uint8]:
+    """Return `size` bytes in which the bits at `indices` are set."""
+    bits = np.zeros(8 * size, np.bool_)
+    bits[indices] = True
+    return np.packbits(bits, bitorder="little")
+
+
+def unpack_bitmap(data: bytes) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little").view(np.bool_)
 
 
 def compute_packed_size(count: int, width: int) -> int:

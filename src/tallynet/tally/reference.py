@@ -3,12 +3,17 @@
 from collections.abc import Sequence
 from functools import cached_property
 from itertools import pairwise
-from typing import NamedTuple
 
 import numpy as np
 
-from tallynet.tally.entropy import check_limit
-from tallynet.tally.vector import ABSTAIN, IntegerArray, Vector, find_run_boundaries
+from tallynet.tally.vector import (
+    ABSTAIN,
+    IntegerArray,
+    Integers,
+    Vector,
+    check_limit,
+    find_run_boundaries,
+)
 
 
 class ClassRanking:
@@ -20,60 +25,55 @@ class ClassRanking:
 
     def __init__(self, labels: Vector, class_count: int) -> None:
         sorted_labels = np.sort(labels)
-        sorted_labels = sorted_labels[sorted_labels.searchsorted(ABSTAIN + 1) :]
+        sorted_labels = sorted_labels[sorted_labels.searchsorted(np.int32(ABSTAIN + 1)) :]
         boundaries = find_run_boundaries(sorted_labels)
-        order = sort_indices(boundaries[:-1] - boundaries[1:])
+        order = sort_indices(len(labels) + boundaries[:-1] - boundaries[1:], len(labels))
         self._ranked_classes = sorted_labels.take(boundaries.take(order))
-        self._class_count = class_count
-        self.rank_count = len(order) + class_count
-
-    @cached_property
-    def _classes_by_rank(self) -> Vector:
-        return np.concatenate([self._ranked_classes, np.arange(self._class_count, dtype=np.int32)])
+        self.class_count = class_count
+        self.ranked_count = len(order)
+        self.rank_count = self.ranked_count + class_count
 
     @cached_property
     def _ranks_by_class(self) -> Vector:
-        ranks = np.arange(len(self._ranked_classes), self.rank_count, dtype=np.int32)
-        ranks[self._ranked_classes] = np.arange(len(self._ranked_classes))
+        ranks = np.arange(self.ranked_count, self.rank_count + 1, dtype=np.int32)
+        ranks[self._ranked_classes] = np.arange(self.ranked_count)
+        ranks[ABSTAIN] = self.ranked_count  # for `sort_probes`
         return ranks
 
-    def get_ranks(self, classes: Vector) -> IntegerArray:
-        return self._ranks_by_class.take(classes).astype(np.int64)
+    @cached_property
+    def _differences_by_rank(self) -> Vector:
+        """Class minus rank. The last element applies to all higher ranks too."""
+        differences = -np.arange(self.ranked_count + 1, dtype=np.int32)
+        differences[:-1] += self._ranked_classes
+        return differences
 
-    def get_classes(self, ranks: IntegerArray) -> Vector:
+    def get_ranks(self, classes: Vector) -> Vector:
+        return self._ranks_by_class.take(classes)
+
+    def get_classes(self, ranks: Integers) -> Vector:
         """Return the classes of decoded `ranks`; raise DecodeError if a rank does not exist."""
         check_limit(ranks, self.rank_count)
-        return self._classes_by_rank.take(ranks)
+        classes = self._differences_by_rank.take(ranks, mode="clip")
+        classes += ranks
+        return classes
+
+    def sort_probes(self, labels: Vector, part_boundaries: Sequence[int] = ()) -> IntegerArray:
+        """Return the order of a range of the reference by part, rank (ABSTAIN last) and probe."""
+        if not self.ranked_count:
+            return np.arange(len(labels))
+        return sort_indices(self.get_ranks(labels), self.ranked_count + 1, part_boundaries)
 
 
-class ProbeGroups(NamedTuple):
-    """The probes of a range, grouped by reference label, in order of part, label and probe."""
-
-    order: IntegerArray  # indices into the range
-    labels: Vector  # the reference labels in that order
-    starts: IntegerArray  # per group, an index into `order`
-    sizes: IntegerArray
-    single_groups: IntegerArray  # the indices of the groups of one probe
-    multiple_groups: IntegerArray  # the indices of all other groups
-
-
-def group_probes(labels: Vector, part_boundaries: Sequence[int] = ()) -> ProbeGroups:
-    """Group the probes of a range, by their reference `labels`, within each part."""
-    order = sort_indices(labels, part_boundaries)
-    sorted_labels = labels.take(order)
-    boundaries = find_run_boundaries(sorted_labels, part_boundaries)
-    sizes = boundaries[1:] - boundaries[:-1]
-    single_groups, multiple_groups = (sizes == 1).nonzero()[0], (sizes > 1).nonzero()[0]
-    return ProbeGroups(order, sorted_labels, boundaries[:-1], sizes, single_groups, multiple_groups)
-
-
-def sort_indices(keys: Vector | IntegerArray, part_boundaries: Sequence[int] = ()) -> IntegerArray:
-    """Return the stable argsort of 32-bit `keys`, within each part if there are boundaries."""
+def sort_indices(keys: Integers, limit: int, part_boundaries: Sequence[int] = ()) -> IntegerArray:
+    """Return the stable argsort of `keys` in 0 to `limit` - 1, separately within each part."""
     # A vectorized sort of (key, index) pairs is faster than NumPy's stable argsort.
-    pairs = keys.astype(np.int64)
-    pairs <<= 32
-    pairs |= np.arange(len(keys))
-    for start, stop in pairwise(part_boundaries or (0, len(keys))):
+    index_width = len(keys).bit_length()
+    pairs = np.left_shift(
+        keys, index_width, dtype=np.int32 if limit << index_width <= 2**31 else np.int64
+    )
+    del keys
+    pairs |= np.arange(len(pairs), dtype=pairs.dtype)
+    for start, stop in pairwise(part_boundaries or (0, len(pairs))):
         pairs[start:stop].sort()
-    pairs &= 0xFFFFFFFF
-    return pairs
+    pairs &= (1 << index_width) - 1
+    return pairs.astype(np.int64, copy=False)

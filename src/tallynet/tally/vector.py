@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,8 +10,11 @@ from numpy.typing import NDArray
 ABSTAIN = -1
 
 Vector = NDArray[np.int32]
+Flags = NDArray[np.bool_]
 IntegerArray = NDArray[np.int64]
+Integers = NDArray[np.integer[Any]]  # of any width
 
+_Integer = TypeVar("_Integer", bound=np.integer[Any])
 _ELEMENT_TYPE = np.dtype("<i4")
 
 
@@ -67,9 +71,7 @@ def split_range(start: int, stop: int, part_count: int) -> list[int]:
     return [start + (stop - start) * index // part_count for index in range(part_count + 1)]
 
 
-def find_run_boundaries(
-    values: Vector | IntegerArray, forced_boundaries: Sequence[int] = ()
-) -> IntegerArray:
+def find_run_boundaries(values: Integers, forced_boundaries: Sequence[int] = ()) -> IntegerArray:
     """Return the index at which each run of equal `values` starts, followed by `len(values)`.
 
     A run also starts at each of `forced_boundaries`.
@@ -80,3 +82,22 @@ def find_run_boundaries(
     if forced_boundaries:
         is_boundary[list(forced_boundaries)] = True
     return is_boundary.nonzero()[0]
+
+
+def compute_boundaries(lengths: NDArray[_Integer]) -> NDArray[_Integer]:
+    """Return 0 and then the cumulative sums of `lengths`, along the first axis."""
+    boundaries = np.zeros((len(lengths) + 1, *lengths.shape[1:]), lengths.dtype)
+    np.add.accumulate(lengths, dtype=lengths.dtype, out=boundaries[1:])
+    return boundaries
+
+
+def compute_lengths(boundaries: NDArray[_Integer]) -> NDArray[_Integer]:
+    """Return the differences of `boundaries` along the last axis."""
+    lengths: NDArray[_Integer] = np.subtract(boundaries[..., 1:], boundaries[..., :-1])
+    return lengths
+
+
+def check_limit(values: Integers, limit: int) -> None:
+    """Raise DecodeError unless every value is below `limit`."""
+    if len(values) and (maximum := values.max()) >= limit:
+        raise DecodeError(f"a decoded value is {maximum}; expected less than {limit}")
