@@ -40,9 +40,10 @@ class History:
         self._genesis = genesis
         self._disk = disk
         self._final_heights = [BOOTSTRAP_HEIGHT]  # by round; the bootstrap stands in for round 0
-        self._membership_heights: list[int] = []  # of the decisions that change the registry
         self._partition_heights = [BOOTSTRAP_HEIGHT]  # the first of each partition
+        self._membership_heights: list[int] = []  # of the decisions that change the registry
         self._registry = build_registry(genesis.members)
+        self._applied_count = 0  # of those changes, in `_registry`
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
         self.epoch = self.build_epoch(self.height)
@@ -102,19 +103,23 @@ class History:
             self._final_heights.append(decision.height)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
-            self._registry = self._registry.apply_changes(
-                decision.joins, decision.removals, decision.uplinks
-            )
         self.height += 1
         if decision.is_rebalance:
             self._partition_heights.append(self.height)
 
     def _build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)
-        if change_count == len(self._membership_heights):
-            return self._registry
-        decisions = [self.get_decision(h) for h in self._membership_heights[:change_count]]
-        return build_registry(self._genesis.members).apply_changes(
+        if change_count < self._applied_count:
+            return self._apply_changes(build_registry(self._genesis.members), 0, change_count)
+        if change_count > self._applied_count:
+            self._registry = self._apply_changes(self._registry, self._applied_count, change_count)
+            self._applied_count = change_count
+        return self._registry
+
+    def _apply_changes(self, registry: Registry, start: int, stop: int) -> Registry:
+        """Apply changes `start` to `stop - 1` in one step, since each step copies the registry."""
+        decisions = [self.get_decision(height) for height in self._membership_heights[start:stop]]
+        return registry.apply_changes(
             (member for decision in decisions for member in decision.joins),
             (removal for decision in decisions for removal in decision.removals),
             {index: kbps for decision in decisions for index, kbps in decision.uplinks.items()},
