@@ -10,6 +10,7 @@ import click
 import numpy as np
 
 from tallynet.learning.count_model import CountModel
+from tallynet.learning.embeddings import DIMENSION, Embeddings
 from tallynet.learning.evaluation import (
     PhoneEvaluator,
     Predict,
@@ -17,7 +18,7 @@ from tallynet.learning.evaluation import (
     generate_global_test,
 )
 from tallynet.learning.learner import Array, Learner
-from tallynet.learning.neural_model import DIMENSION, NeuralModel
+from tallynet.learning.neural_model import NeuralModel
 from tallynet.learning.next_word import concatenate_examples
 from tallynet.learning.synthetic import (
     CLASS_COUNT,
@@ -181,7 +182,7 @@ def measure_neural_model(fleet: Fleet) -> Results:
         for model in models:
             model.distill_labels(probes, labels)
     all_examples = concatenate_examples(fleet.examples)
-    centralized = NeuralModel(CLASS_COUNT, all_examples, private_epoch_count=3)
+    centralized = NeuralModel(CLASS_COUNT, all_examples).embeddings
     return {
         "local_only": local,
         "voting": fleet.measure_accuracy(lambda i: models[i].predict_words),
@@ -194,7 +195,7 @@ def measure_neural_model(fleet: Fleet) -> Results:
 @click.pass_obj
 def measure_federated_averaging(fleet: Fleet, row_wise: bool) -> Results:
     """FedAvg of the neural model: 2 epochs a round; phones upload changed rows as float16."""
-    model = NeuralModel(CLASS_COUNT, fleet.examples[0], private_epoch_count=0)
+    model = Embeddings(CLASS_COUNT)
     total_weight = sum(len(examples.targets) for examples in fleet.examples)
     changed_row_counts = []
     for _ in range(ROUND_COUNT):

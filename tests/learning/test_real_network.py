@@ -18,6 +18,7 @@ from tallynet.learning import Task, TrainingLoop
 from tallynet.learning.sklearn_adapter import SklearnLearner
 from tallynet.learning.text_task import read_text_task
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
+from tests.learning.support import get_settings
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 LEARN = [sys.executable, "-m", "tallynet", "learn"]
@@ -47,11 +48,6 @@ def run_learn(arguments):
     return CliRunner().invoke(main, ["learn", *arguments.split()]).output
 
 
-def get_settings(task):
-    sizes = {"probe_count": task.probe_count, "class_count": task.class_count}
-    return sizes | {"task_digest": task.compute_digest()}
-
-
 def test_text_models_learn_from_each_other_and_a_late_peer_catches_up(
     create_running_cluster, start_process
 ):
@@ -79,6 +75,28 @@ def test_text_models_learn_from_each_other_and_a_late_peer_catches_up(
     assert "días" not in run_learn("predict --task shared.task --text 2.txt buenos")
     assert "días" in run_learn(f"predict {options[2]} buenos")
     assert "morning" in run_learn(f"predict {options[1]} good")
+
+
+def test_bridge_transfers_words_that_no_probe_covers(create_running_cluster, start_process):
+    # Each public message is one word, so the only probe is the start of a message.
+    Path("public.txt").write_text("good\nmorning\nguten\ntag\n")
+    Path("0.txt").write_text("good morning\n" * 500)
+    Path("1.txt").write_text("guten tag\n" * 500)
+    run_learn("build public.txt --output shared.task --bridge-period 1 --bridge-stripes 1")
+    cluster = create_running_cluster(2, **get_settings(read_text_task(Path("shared.task"))))
+    peers = [cluster.get_peer_directory(peer) for peer in cluster.peers]
+    options = [f"--task shared.task --model neural --text {i}.txt" for i in (0, 1)]
+
+    processes = [
+        start_process(
+            *LEARN, "train", peers[i], *options[i].split(), "--rounds", 1, "--checkpoint", i
+        )
+        for i in (0, 1)
+    ]
+    expected_output = "1 of 1 probes have a label; 7 rows merged"
+    assert all(expected_output in read_output(process) for process in processes)
+    assert "tag" not in run_learn(f"predict {options[0]} guten")
+    assert run_learn(f"predict {options[0]} --checkpoint 0 --top 1 guten") == "tag\n"
 
 
 def test_own_model_example_shares_a_network_with_scikit_learn(

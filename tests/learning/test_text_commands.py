@@ -78,3 +78,16 @@ def test_damaged_or_foreign_files_are_refused(tmp_path):
     for options, message in messages.items():
         assert message in run_learn(f"predict {options}").output
     assert "File exists" in run_learn("build other.txt --output shared.task").output
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--bridge-budget 100", "need --bridge-period"),
+        ("--bridge-period 1 --bridge-stripes 25", "stripe_count is 25; expected 1 to 24"),
+    ],
+)
+def test_invalid_bridge_is_refused(tmp_path, options, message):
+    result = run_learn(f"build text.txt --output shared.task {options}")
+    assert (result.exit_code, (tmp_path / "shared.task").exists()) == (2, False)
+    assert message in result.output

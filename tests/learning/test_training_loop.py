@@ -6,27 +6,30 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning import Task, TrainingLoop, training_loop
+from tallynet.learning import Bridge, Task, TrainingLoop, training_loop
+from tallynet.learning.bridge import Architecture
 from tallynet.learning.training_loop import LearnerError
 from tallynet.protocol.interface import RoundRecord
 
 TASK = Task(np.arange(20), class_count=20, probe_count=2, rotation_count=2)
+ARCHITECTURE = Architecture("model", row_count=1, row_width=1, initial_digest="a")
+# With this limit, the class c stands for the value c - 7.
+BRIDGE_TASK = replace(TASK, bridge=Bridge(ARCHITECTURE, period=2, stripe_count=1, value_limit=7))
 
 
 class InMemoryPeer:
     """A round's labels equal its number. `errors[name]` is raised first, one per call."""
 
-    def __init__(self, last_final_round=0, genesis_digest="a", task_digest=None):
+    def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
+        settings = structs.asdict(task.create_settings()) | status_changes
         self.status = SimpleNamespace(
-            last_final_round=last_final_round,
-            probe_count=TASK.probe_count,
-            class_count=TASK.class_count,
-            task_digest=TASK.compute_digest() if task_digest is None else task_digest,
-            genesis_digest=genesis_digest,
+            last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
         )
+        self.last_vote = None
         self.submitted_rounds = []
         self.errors = {"submit_vote": [], "get_labels": []}
 
@@ -35,6 +38,7 @@ class InMemoryPeer:
 
     def submit_vote(self, round_number, vote, timeout):
         self.submitted_rounds.append(round_number)
+        self.last_vote = vote.tolist()
         if self.errors["submit_vote"]:
             raise self.errors["submit_vote"].pop(0)
         return api.Acknowledgement(round_number, 1, 0, "")
@@ -42,7 +46,7 @@ class InMemoryPeer:
     def get_labels(self, round_number, timeout):
         if self.errors["get_labels"]:
             raise self.errors["get_labels"].pop(0)
-        return np.full(2, round_number)
+        return np.full(self.status.probe_count, round_number)
 
     def get_record(self, round_number):
         return RoundRecord(
@@ -71,6 +75,26 @@ class RecordingLearner:
 
     def set_state(self, state):
         self.distilled_rounds = state["rounds"].tolist()
+
+
+class MergingLearner(RecordingLearner):
+    """Records each merged value, which is negative, among the distilled rounds."""
+
+    def __init__(self, failing_round=None, architecture=ARCHITECTURE):
+        super().__init__(failing_round)
+        self.architecture = architecture
+
+    def describe_architecture(self):
+        return self.architecture
+
+    def measure_row_changes(self):
+        return np.ones(1)
+
+    def get_rows(self, indices):
+        return np.full((len(indices), 1), 4.0)
+
+    def set_rows(self, indices, rows):
+        self.distilled_rounds.append(int(rows.item()))
 
 
 @pytest.fixture
@@ -152,8 +176,9 @@ def test_invalid_vote_is_not_submitted(checkpoint_path, vote, message):
 
 @pytest.mark.parametrize("task_digest", ["", "0" * 64])
 def test_network_of_another_task_is_refused(checkpoint_path, task_digest):
+    peer = InMemoryPeer(task_digest=task_digest)
     with pytest.raises(OperatorError, match=f"another task.*--task-digest {TASK.compute_digest()}"):
-        TrainingLoop(RecordingLearner(), TASK, InMemoryPeer(0, "a", task_digest), checkpoint_path)
+        TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path)
 
 
 def test_checkpoint_of_another_network_task_or_learner_is_refused(checkpoint_path):
@@ -162,7 +187,7 @@ def test_checkpoint_of_another_network_task_or_learner_is_refused(checkpoint_pat
 
     TrainingLoop(RecordingLearner(), TASK, InMemoryPeer(), checkpoint_path).run_round()
     other_task = replace(TASK, rotation_count=1)
-    other_task_peer = InMemoryPeer(task_digest=other_task.compute_digest())
+    other_task_peer = InMemoryPeer(task=other_task)
     for message, arguments in {
         "belongs to network": (RecordingLearner(), TASK, InMemoryPeer(genesis_digest="b")),
         "has task digest": (RecordingLearner(), other_task, other_task_peer),
@@ -170,3 +195,35 @@ def test_checkpoint_of_another_network_task_or_learner_is_refused(checkpoint_pat
     }.items():
         with pytest.raises(OperatorError, match=message):
             TrainingLoop(*arguments, checkpoint_path)
+
+
+def test_each_merge_is_applied_once_despite_a_failure_a_restart_and_an_absence(checkpoint_path):
+    peer = InMemoryPeer(task=BRIDGE_TASK)
+    loop = TrainingLoop(MergingLearner(failing_round=2), BRIDGE_TASK, peer, checkpoint_path)
+    with pytest.raises(LearnerError):
+        loop.run_until(2)
+    outcome = loop.run_round()
+    assert (outcome.labels.tolist(), outcome.merged_row_count) == ([2, 2], 1)
+    assert peer.last_vote == [0, 1, 11]
+
+    learner, peer = MergingLearner(), InMemoryPeer(last_final_round=4, task=BRIDGE_TASK)
+    TrainingLoop(learner, BRIDGE_TASK, peer, checkpoint_path).run_until(5)
+    assert learner.distilled_rounds == [1, -5, 2, 3, -3, 4, 5]
+    assert peer.last_vote == [0, 1, -1]
+
+
+@pytest.mark.parametrize(
+    "learner",
+    [RecordingLearner(), MergingLearner(None, structs.replace(ARCHITECTURE, initial_digest="b"))],
+)
+def test_learner_of_another_architecture_exchanges_labels_only(checkpoint_path, learner, caplog):
+    peer = InMemoryPeer(task=BRIDGE_TASK)
+    TrainingLoop(learner, BRIDGE_TASK, peer, checkpoint_path).run_until(2)
+    assert (peer.last_vote, learner.distilled_rounds) == ([0, 1, -1], [1, 2])
+    assert "exchanges labels only" in caplog.text
+
+
+def test_network_that_does_not_average_the_probes_of_the_bridge_is_refused(checkpoint_path):
+    peer = InMemoryPeer(task=BRIDGE_TASK, averaged_probe_count=0)
+    with pytest.raises(OperatorError, match=r"0 of them averaged.*--averaged-probes 1 "):
+        TrainingLoop(MergingLearner(), BRIDGE_TASK, peer, checkpoint_path)

@@ -1,5 +1,6 @@
 """`tallynet learn`: next-word models on text files."""
 
+import dataclasses
 import logging
 import math
 from collections.abc import Callable
@@ -17,9 +18,10 @@ from tallynet.cli.options import (
 )
 from tallynet.client import Client
 from tallynet.errors import OperatorError
+from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT, Bridge
 from tallynet.learning.checkpoint import restore_checkpoint
 from tallynet.learning.count_model import CountModel
-from tallynet.learning.neural_model import NeuralModel
+from tallynet.learning.neural_model import NeuralModel, describe_neural_model
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
 from tallynet.learning.task import Task
@@ -76,18 +78,48 @@ def learn() -> None:
     help="Maximum number of probes per round.",
 )
 @rotation_option
+@click.option(
+    "--bridge-period",
+    type=click.IntRange(min=1),
+    help="Merge parameters of the neural models every this many rounds. Helps with few probes.",
+)
+@click.option(
+    "--bridge-stripes",
+    "stripe_count",
+    type=int,
+    show_default=str(DEFAULT_STRIPE_COUNT),
+    help="Merges that cover all parameters once. More stripes make each download smaller.",
+)
+@click.option(
+    "--bridge-budget",
+    "budget_bytes",
+    type=int,
+    show_default=str(DEFAULT_BUDGET_BYTES),
+    help="Bytes of parameters that one peer votes in one merge.",
+)
 def build_task(
     public_text: tuple[Path, ...],
     output_path: Path,
     class_count: int,
     probe_count: int,
     rotation_percent: int,
+    bridge_period: int | None,
+    **bridge_options: int | None,
 ) -> None:
     """Build the vocabulary and the probes from PUBLIC_TEXT.
 
     Prints the options of `tallynet cluster init` that create a network for them.
     """
+    given_options = {name: value for name, value in bridge_options.items() if value is not None}
+    if given_options and bridge_period is None:
+        raise click.UsageError("--bridge-stripes and --bridge-budget need --bridge-period.")
     task = build_text_task(public_text, class_count, probe_count, rotation_percent)
+    if bridge_period is not None:
+        try:
+            bridge = Bridge(describe_neural_model(task.class_count), bridge_period, **given_options)
+            task = dataclasses.replace(task, bridge=bridge)
+        except ValueError as error:
+            raise click.UsageError(str(error)) from error
     write_text_task(output_path, task)
     click.echo(task.format_init_options())
 
@@ -129,10 +161,11 @@ def train_model(
     client = Client.from_peer_directory(peer_directory)
     loop = TrainingLoop(model, task, client, checkpoint_path, timeout_seconds=timeout)
     while loop.completed_round < last_round:
-        record, labels, _ = loop.run_round()
+        record, labels, _, merged_row_count = loop.run_round()
         click.echo(
             f"round {record.round}: {len(record.participants)} of {record.registered_count} peers "
             f"voted; {np.count_nonzero(labels != ABSTAIN)} of {len(labels)} probes have a label"
+            + (f"; {merged_row_count} rows merged" if task.bridge else "")
         )
     click.echo(f"{checkpoint_path} holds the model after round {loop.completed_round}.")
 

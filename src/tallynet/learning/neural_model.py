@@ -1,24 +1,37 @@
-"""A small log-bilinear next-word model, trained with sampled softmax and row-wise Adagrad."""
+"""A next-word learner that interpolates embeddings with private bigram counts."""
 
 import numpy as np
 
+from tallynet.learning.bridge import Architecture
+from tallynet.learning.embeddings import Embeddings
+from tallynet.learning.evidence import has_word_evidence
 from tallynet.learning.learner import Array, State
 from tallynet.learning.next_word import Examples, concatenate_examples
+from tallynet.learning.sparse_counts import (
+    WORD_BITS,
+    WORD_MASK,
+    SparseCounts,
+    append_words,
+    select_best_keys,
+)
 from tallynet.tally.vector import ABSTAIN
 
-DIMENSION = 32  # the last one is constant in the hidden vector, so it holds the output bias
-SECOND_LAST_WEIGHT = 0.3
-BATCH_SIZE = 512
-NEGATIVE_COUNT = 256
-LEARNING_RATE = 0.1
-PRIVATE_EPOCH_COUNT = 8
-PREDICTION_BATCH_SIZE = 256
+PRIVATE_EPOCH_COUNT = 3
+# The pseudo-count of the word with the maximum logit. Private counts outweigh it, so labels and
+# merges cannot erase slang. See journal/learning-neural-model.md.
+EMBEDDING_WEIGHT = 2
+
+
+def describe_neural_model(class_count: int) -> Architecture:
+    """Return the architecture for a `Bridge`. Its rows are E1 and O; merging E2 gains nothing."""
+    rows = Embeddings(class_count).parameters[: 2 * class_count]
+    return Architecture.from_initial_rows("NeuralModel", rows)
 
 
 class NeuralModel:
-    """score(word) = (E1[last] + 0.3 E2[second_last]) . O[word], over the words that it has seen.
+    """score(word) = count(last, word) + 2 exp(logit(word) - maximum logit).
 
-    `parameters` stacks the rows of E1, E2 and O. Its initial value is equal on all peers.
+    The counts are private. Only the embeddings, which give the logits, learn from other peers.
     """
 
     def __init__(
@@ -31,106 +44,77 @@ class NeuralModel:
     ) -> None:
         self._class_count = class_count
         self._examples = examples
-        self._has_evidence = np.full(class_count, votes_on_every_probe)
-        self._has_evidence[examples.contexts[:, 1]] = True
-        shape = (3 * class_count, DIMENSION)
-        self.parameters = 0.1 * np.random.default_rng(0).standard_normal(shape, np.float32)
-        self.is_seen = np.zeros(class_count, np.bool_)
-        self._squared_gradients = np.zeros(len(self.parameters), np.float32)
-        self._epoch_count = 0
+        self._votes_on_every_probe = votes_on_every_probe
+        bigram_keys = append_words(examples.contexts[:, 1], examples.targets)
+        self._bigrams = SparseCounts.from_keys(bigram_keys)
+        self.embeddings = Embeddings(class_count)
         for _ in range(private_epoch_count):
-            self.train_epoch(examples)
+            self.embeddings.train_epoch(examples)
 
     def predict_vote(self, probes: Array) -> Array:
+        if self._votes_on_every_probe:
+            return self.predict_words(probes)
         vote = np.full(len(probes), ABSTAIN, np.int32)
-        has_evidence = self._has_evidence[probes[:, 1]]
+        has_evidence = has_word_evidence(self._examples.contexts, probes, self._class_count)
         vote[has_evidence] = self.predict_words(probes[has_evidence])
         return vote
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         labelled = Examples(probes, labels).select_rows(labels != ABSTAIN)
-        self.train_epoch(concatenate_examples([self._examples, labelled]))
-        # Labels outnumber the private examples of a frequent word. A last pass over those alone
-        # restores much of the slang. See journal/learning-neural-model.md.
-        self.train_epoch(self._examples)
+        self.embeddings.train_epoch(concatenate_examples([self._examples, labelled]))
 
     def get_state(self) -> State:
-        return {
-            "parameters": self.parameters,
-            "squared_gradients": self._squared_gradients,
-            "is_seen": self.is_seen,
-            "epoch_count": np.array(self._epoch_count),
-        }
+        return self.embeddings.get_state()
 
     def set_state(self, state: State) -> None:
-        self.parameters = state["parameters"].copy()
-        self._squared_gradients = state["squared_gradients"].copy()
-        self.is_seen = state["is_seen"].copy()
-        self._epoch_count = int(state["epoch_count"])
+        self.embeddings.set_state(state)
 
     def predict_words(self, contexts: Array) -> Array:
-        seen_words = np.flatnonzero(self.is_seen)
-        outputs = self.parameters[2 * self._class_count + seen_words].T
+        seen_words = np.flatnonzero(self.embeddings.is_seen)
         words = np.empty(len(contexts), np.int32)
-        for start in range(0, len(contexts), PREDICTION_BATCH_SIZE):
-            rows = slice(start, start + PREDICTION_BATCH_SIZE)
-            words[rows] = seen_words[(self._embed_contexts(contexts[rows]) @ outputs).argmax(1)]
+        for batch, logits in self.embeddings.iterate_logits(contexts):
+            # Only the word with the maximum logit, or one with a count, can have the best score.
+            rows, best_columns = np.arange(len(logits)), logits.argmax(axis=1)
+            best = SparseCounts(append_words(rows, seen_words[best_columns]), np.zeros(len(rows)))
+            keys, counts = self._select_bigrams(contexts[batch, 1]).add_counts(best)
+            key_rows, columns = keys >> WORD_BITS, seen_words.searchsorted(keys & WORD_MASK)
+            margins = logits[key_rows, columns] - logits[key_rows, best_columns[key_rows]]
+            words[batch] = select_best_keys(keys, _compute_scores(counts, margins)) & WORD_MASK
         return words
 
     def score_words(self, context: Array) -> Array:
-        scores = self.parameters[2 * self._class_count :] @ self._embed_contexts(context[None])[0]
-        return np.where(self.is_seen, scores, -np.inf)
+        seen_words = np.flatnonzero(self.embeddings.is_seen)
+        _, (logits,) = next(self.embeddings.iterate_logits(context[None]))
+        counts = self._bigrams.get_counts(append_words(context[1:], seen_words))
+        scores = np.full(self._class_count, -np.inf)
+        scores[seen_words] = _compute_scores(counts, logits - logits.max())
+        return scores
 
-    def train_epoch(self, examples: Examples) -> None:
-        """Make one pass over `examples`. The result is a pure function of the state and them."""
-        self._epoch_count += 1
-        random = np.random.default_rng([self._epoch_count, len(examples.targets)])
-        self.is_seen[examples.targets] = True
-        frequencies = np.bincount(examples.targets, minlength=self._class_count) ** 0.75
-        proposal = 0.8 * frequencies / frequencies.sum() + 0.2 / self._class_count
-        log_proposal = np.log(proposal).astype(np.float32)
-        order = random.permutation(len(examples.targets))
-        batches = np.array_split(order, -(-len(order) // BATCH_SIZE))
-        negatives = random.choice(self._class_count, (len(batches), NEGATIVE_COUNT), p=proposal)
-        for rows, batch_negatives in zip(batches, negatives, strict=True):
-            self._train_batch(examples.select_rows(rows), batch_negatives, log_proposal)
+    def describe_architecture(self) -> Architecture:
+        return describe_neural_model(self._class_count)
 
-    def _embed_contexts(self, contexts: Array) -> Array:
-        hidden: Array = self.parameters[contexts[:, 1]]
-        hidden += SECOND_LAST_WEIGHT * self.parameters[self._class_count + contexts[:, 0]]
-        hidden[:, -1] = 1
-        return hidden
+    def measure_row_changes(self) -> Array:
+        """Count the private examples of each row. Negative samples and labels are not evidence."""
+        rows = [self._examples.contexts[:, 1], self._class_count + self._examples.targets]
+        return np.bincount(np.concatenate(rows), minlength=2 * self._class_count)
 
-    def _train_batch(self, batch: Examples, negatives: Array, log_proposal: Array) -> None:
-        hidden = self._embed_contexts(batch.contexts)
-        target_rows = 2 * self._class_count + batch.targets
-        negative_rows = 2 * self._class_count + negatives
-        target_outputs = self.parameters[target_rows]
-        negative_outputs = self.parameters[negative_rows]
+    def get_rows(self, indices: Array) -> Array:
+        return np.asarray(self.embeddings.parameters[indices])
 
-        # Column 0 is the target. A negative that equals the target is excluded.
-        logits = np.empty((len(hidden), 1 + NEGATIVE_COUNT), np.float32)
-        logits[:, 0] = (hidden * target_outputs).sum(axis=1) - log_proposal[batch.targets]
-        logits[:, 1:] = hidden @ negative_outputs.T - log_proposal[negatives]
-        logits[:, 1:][batch.targets[:, None] == negatives] = -np.inf
-        errors = np.exp(logits - logits.max(axis=1, keepdims=True))
-        errors /= errors.sum(axis=1, keepdims=True)
-        errors[:, 0] -= 1
+    def set_rows(self, indices: Array, rows: Array) -> None:
+        self.embeddings.parameters[indices] = rows
+        self.embeddings.is_seen[indices[indices >= self._class_count] - self._class_count] = True
 
-        hidden_gradients = errors[:, :1] * target_outputs + errors[:, 1:] @ negative_outputs
-        hidden_gradients[:, -1] = 0
-        updates = (
-            (batch.contexts[:, 1], hidden_gradients),
-            (self._class_count + batch.contexts[:, 0], SECOND_LAST_WEIGHT * hidden_gradients),
-            (target_rows, errors[:, :1] * hidden),
-            (negative_rows, errors[:, 1:].T @ hidden),
-        )
-        self._apply_gradients(*map(np.concatenate, zip(*updates, strict=True)))
+    def _select_bigrams(self, last_words: Array) -> SparseCounts:
+        """Return the counts that follow each of `last_words`, keyed by its index and the word."""
+        keys, counts = self._bigrams
+        starts = (keys >> WORD_BITS).searchsorted(last_words)
+        stops = (keys >> WORD_BITS).searchsorted(last_words, "right")
+        rows = np.arange(len(last_words)).repeat(stops - starts)
+        entries = np.arange(len(rows)) + (stops - np.cumsum(stops - starts))[rows]
+        return SparseCounts(append_words(rows, keys[entries] & WORD_MASK), counts[entries])
 
-    def _apply_gradients(self, rows: Array, gradients: Array) -> None:
-        unique_rows, inverse = np.unique(rows, return_inverse=True)
-        elements = inverse[:, None] * DIMENSION + np.arange(DIMENSION)
-        sums = np.bincount(elements.ravel(), gradients.ravel()).reshape(-1, DIMENSION)
-        self._squared_gradients[unique_rows] += np.square(sums).mean(axis=1)
-        step_sizes = LEARNING_RATE / np.sqrt(self._squared_gradients[unique_rows] + 1e-8)
-        self.parameters[unique_rows] -= step_sizes[:, None] * sums
+
+def _compute_scores(counts: Array, margins: Array) -> Array:
+    """`margins` are logits minus the maximum logit of their context."""
+    return np.asarray(counts + EMBEDDING_WEIGHT * np.exp(margins))

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from tallynet.errors import OperatorError
+from tallynet.learning.bridge import Bridge
 from tallynet.learning.next_word import select_distinct_contexts
 from tallynet.learning.task import Task
 from tallynet.learning.text import UNKNOWN_CLASS, Vocabulary, read_messages
@@ -24,6 +25,7 @@ class _TaskFile(msgspec.Struct):
     probe_pool: bytes  # pairs of little-endian int32 class indices
     probe_count: int
     rotation_count: int
+    bridge: Bridge | None
     digest: str
 
 
@@ -47,7 +49,13 @@ def write_text_task(path: Path, task: Task) -> None:
     """Create `path`, which must not exist."""
     pool = task.probe_pool.astype(_PROBE_TYPE).tobytes()
     content = _TaskFile(
-        1, task.class_names, pool, task.probe_count, task.rotation_count, task.compute_digest()
+        1,
+        task.class_names,
+        pool,
+        task.probe_count,
+        task.rotation_count,
+        task.bridge,
+        task.compute_digest(),
     )
     write_new_file(path, msgspec.msgpack.encode(content), mode=0o644)
 
@@ -57,7 +65,12 @@ def read_text_task(path: Path) -> Task:
         content = msgspec.msgpack.decode(path.read_bytes(), type=_TaskFile)
         pool = np.frombuffer(content.probe_pool, _PROBE_TYPE).reshape(-1, 2)
         task = Task(
-            pool, len(content.words), content.probe_count, content.rotation_count, content.words
+            pool,
+            len(content.words),
+            content.probe_count,
+            content.rotation_count,
+            content.words,
+            content.bridge,
         )
     except (msgspec.DecodeError, ValueError) as error:
         raise OperatorError(f"{path} is not a task file of `tallynet learn`: {error}") from error

@@ -2,19 +2,34 @@
 
 from collections.abc import Callable, Iterator
 
+import numpy as np
 import torch
 
+from tallynet.learning.bridge import Architecture
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array, State
 
 OptimizerFactory = Callable[[Iterator[torch.nn.Parameter]], torch.optim.Optimizer]
+DEFAULT_ROW_WIDTH = 32
+
+
+def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH) -> Architecture:
+    """Return the architecture for a `Bridge`. Call it before `module` is trained.
+
+    Each trainable parameter is flattened and cut into rows, the last one padded with zeros.
+    """
+    shapes = ", ".join(str(list(parameter.shape)) for parameter in _list_trainable(module))
+    name = f"{type(module).__name__}({shapes})"
+    return Architecture.from_initial_rows(name, _read_rows(module, row_width))
 
 
 class TorchLearner(FeatureLearner):
     """Trains `module` in place with cross-entropy: on the private rows, then after each round.
 
     Each of these fits has a new optimizer, so the module's `state_dict` is the whole state.
+    For a bridge, `module` must have the same initial values on every peer, and `row_width` should
+    be the dimension of its embeddings, if it has any.
     """
 
     def __init__(
@@ -27,12 +42,18 @@ class TorchLearner(FeatureLearner):
         epoch_count: int = 20,
         batch_size: int = 32,
         evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
+        row_width: int = DEFAULT_ROW_WIDTH,
     ) -> None:
         self.module = module
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
         self._batch_size = batch_size
+        self._architecture = describe_module(module, row_width)
+        initial_rows = _read_rows(module, row_width)
         super().__init__(features, targets, evidence_radius=evidence_radius)
+        self._row_changes: Array = np.linalg.norm(
+            _read_rows(module, row_width) - initial_rows, axis=1
+        )
 
     def predict_classes(self, features: Array) -> Array:
         self.module.eval()
@@ -48,6 +69,27 @@ class TorchLearner(FeatureLearner):
 
     def set_state(self, state: State) -> None:
         self.module.load_state_dict({name: torch.tensor(value) for name, value in state.items()})
+
+    def describe_architecture(self) -> Architecture:
+        return self._architecture
+
+    def measure_row_changes(self) -> Array:
+        """Return the distance that the fit of the private rows moved each row of parameters."""
+        return self._row_changes
+
+    def get_rows(self, indices: Array) -> Array:
+        return np.asarray(_read_rows(self.module, self._architecture.row_width)[indices])
+
+    def set_rows(self, indices: Array, rows: Array) -> None:
+        row_width = self._architecture.row_width
+        all_rows = _read_rows(self.module, row_width)
+        all_rows[indices] = rows
+        values = torch.from_numpy(all_rows).flatten()
+        with torch.no_grad():
+            for parameter in _list_trainable(self.module):
+                size = parameter.numel()
+                parameter.copy_(values[:size].view(parameter.shape))
+                values = values[size + -size % row_width :]
 
     def _convert_features(self, features: Array) -> torch.Tensor:
         """Give floats the module's dtype. Integers, such as embedding indices, keep theirs."""
@@ -68,3 +110,18 @@ class TorchLearner(FeatureLearner):
                 loss = torch.nn.functional.cross_entropy(self.module(inputs[rows]), classes[rows])
                 torch.autograd.backward(loss)
                 optimizer.step()
+
+
+def _list_trainable(module: torch.nn.Module) -> list[torch.nn.Parameter]:
+    return [parameter for parameter in module.parameters() if parameter.requires_grad]
+
+
+def _read_rows(module: torch.nn.Module, row_width: int) -> Array:
+    parts = [
+        torch.nn.functional.pad(parameter.detach().flatten(), (0, -parameter.numel() % row_width))
+        for parameter in _list_trainable(module)
+    ]
+    values = torch.cat(parts)
+    # NumPy has no bfloat16.
+    rows = values.to(torch.promote_types(values.dtype, torch.float32)).view(-1, row_width)
+    return np.asarray(rows.cpu().numpy())

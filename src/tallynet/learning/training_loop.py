@@ -11,15 +11,17 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import numpy as np
 from msgspec.structs import replace
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
+from tallynet.learning.bridge import Mergeable
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
 from tallynet.learning.learner import Array, Learner
 from tallynet.learning.task import Task
 from tallynet.protocol.interface import RoundRecord
-from tallynet.tally.vector import VectorLengthError, check_class_range
+from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
 DEFAULT_TIMEOUT_SECONDS = 3600.0
 REQUEST_TIMEOUT_SECONDS = 30.0
@@ -42,9 +44,10 @@ class LearnerError(OperatorError):
 
 class RoundOutcome(NamedTuple):
     record: RoundRecord
-    labels: Array
+    labels: Array  # of the task's probes, without those of a bridge
     # From submitting the vote to holding the labels. None if the round was final before the vote.
     seconds_to_labels: float | None
+    merged_row_count: int
 
 
 class TrainingLoop:
@@ -73,6 +76,7 @@ class TrainingLoop:
 
         status = client.get_status()
         _check_task(task, status)
+        self._mergeable = _select_mergeable(learner, task)
         task_digest, network_digest = status.task_digest, status.genesis_digest
         if self._checkpoint_path.exists():
             self._header = restore_checkpoint(self._checkpoint_path, learner, task_digest)
@@ -101,12 +105,15 @@ class TrainingLoop:
         is_final = self._retry(self._client.get_status).last_final_round >= round_number
         vote = None if is_final else self._predict_vote(round_number, probes)
         start_time = time.monotonic()
-        labels = self._retry(lambda: self._exchange_vote(round_number, vote))
+        all_labels = self._retry(lambda: self._exchange_vote(round_number, vote))
+        labels, bridge_labels = np.split(all_labels, [len(probes)])
         seconds_to_labels = None if is_final else time.monotonic() - start_time
         record = self._retry(lambda: self._get_final_record(round_number))
 
         header = replace(self._header, round=round_number)
         try:
+            # The merge comes first, or it would overwrite what this round's training changes.
+            merged_row_count = self._merge_rows(round_number, bridge_labels)
             with _wrap_learner_errors(self._learner, "distill_labels", round_number):
                 self._learner.distill_labels(probes, labels)
             save_checkpoint(self._checkpoint_path, self._learner, header)
@@ -116,7 +123,7 @@ class TrainingLoop:
             raise
         finally:
             self._header = header
-        return RoundOutcome(record, labels, seconds_to_labels)
+        return RoundOutcome(record, labels, seconds_to_labels, merged_row_count)
 
     def _predict_vote(self, round_number: int, probes: Array) -> Array:
         with _wrap_learner_errors(self._learner, "predict_vote", round_number):
@@ -124,7 +131,18 @@ class TrainingLoop:
             if len(vote) != len(probes):
                 raise VectorLengthError(f"vote has {len(vote)} elements; expected {len(probes)}")
             check_class_range(vote, self._task.class_count)
-        return vote
+        if (bridge := self._task.bridge) is None:
+            return vote
+        if self._mergeable is None:
+            return np.pad(vote, (0, bridge.probe_count), constant_values=ABSTAIN)
+        with _wrap_learner_errors(self._learner, "get_rows", round_number):
+            return np.concatenate([vote, bridge.create_vote(self._mergeable, round_number)])
+
+    def _merge_rows(self, round_number: int, bridge_labels: Array) -> int:
+        if self._task.bridge is None or self._mergeable is None:
+            return 0
+        with _wrap_learner_errors(self._learner, "set_rows", round_number):
+            return self._task.bridge.apply_labels(self._mergeable, round_number, bridge_labels)
 
     def _exchange_vote(self, round_number: int, vote: Array | None) -> Array:
         """Submit `vote` before each wait: the peer may have restarted with an empty disk."""
@@ -163,14 +181,32 @@ class TrainingLoop:
 
 
 def _check_task(task: Task, status: api.PeerStatus) -> None:
-    digest = task.compute_digest()
-    actual = (status.probe_count, status.class_count, status.task_digest)
-    if actual != (task.probe_count, task.class_count, digest):
+    settings = task.create_settings()
+    names = ("probe_count", "class_count", "averaged_probe_count", "task_digest")
+    if any(getattr(status, name) != getattr(settings, name) for name in names):
         raise OperatorError(
             f"the peer's network has another task ({status.probe_count} probes, "
-            f"{status.class_count} classes, task digest {status.task_digest or 'unset'}); "
+            f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
+            f"task digest {status.task_digest or 'unset'}); "
             f"this task needs a network created with {task.format_init_options()}"
         )
+
+
+def _select_mergeable(learner: Learner, task: Task) -> Mergeable | None:
+    """Return `learner` if it has the architecture of the task's bridge."""
+    if task.bridge is None:
+        return None
+    mergeable = learner if isinstance(learner, Mergeable) else None
+    actual = mergeable.describe_architecture() if mergeable else "no mergeable rows"
+    if actual == task.bridge.architecture:
+        return mergeable
+    _logger.warning(
+        "%s exchanges labels only: it has %s; the bridge merges %s",
+        type(learner).__name__,
+        actual,
+        task.bridge.architecture,
+    )
+    return None
 
 
 @contextlib.contextmanager

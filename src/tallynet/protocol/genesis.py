@@ -8,6 +8,7 @@ from msgspec import Struct
 from tallynet.consensus.peer_set import PeerIndex
 
 MINIMUM_QUORUM_PERCENT = 60
+MAXIMUM_PROBE_COUNT = 1_000_000
 
 
 class Settings(Struct, frozen=True, kw_only=True):
@@ -39,7 +40,7 @@ class Settings(Struct, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         limits = {
-            "probe_count": (1, 1_000_000),
+            "probe_count": (1, MAXIMUM_PROBE_COUNT),
             "class_count": (2, 2**24),
             "averaged_probe_count": (0, self.probe_count),
             "straggler_timeout_seconds": (0, 7 * 86_400),

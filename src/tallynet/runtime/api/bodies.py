@@ -18,6 +18,7 @@ class PeerStatus(Status, frozen=True):
 
     probe_count: int
     class_count: int
+    averaged_probe_count: int
     task_digest: str
     genesis_digest: str
     storage_error: str | None  # why the peer cannot write to its disk

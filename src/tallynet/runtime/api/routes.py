@@ -79,6 +79,7 @@ class Routes:
                 **msgspec.structs.asdict(self._driver.get_status()),
                 probe_count=self._settings.probe_count,
                 class_count=self._settings.class_count,
+                averaged_probe_count=self._settings.averaged_probe_count,
                 task_digest=self._settings.task_digest,
                 genesis_digest=self._driver.directory.genesis_digest.hex(),
                 storage_error=self._driver.storage_error,
