@@ -130,9 +130,9 @@ def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     candidates = [list(islice(layout.iterate_node_candidates(node), 1, 5)) for node in range(166)]
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
-    assert not any(map(layout.is_relay, substitutes))
+    assert not any(layout.is_relay(peers[0]) for peers in candidates)
     assert next(layout.iterate_proposers(2)) not in substitutes
-    assert max(Counter(peers[0] for peers in candidates).values()) == 2
+    assert [max(Counter(peers).values()) for peers in zip(*candidates, strict=True)] == [2, 1, 1, 1]
 
 
 def test_cell_without_replacements_shrinks_to_its_minimum():
@@ -182,12 +182,12 @@ def test_delegates_are_fast_and_evenly_loaded():
     registry = build_registry(1_000)
     layout = build_layout(registry)
     cell = layout.cells[0]
-    delegates = assign_delegates(layout, cell, leader=cell.holders[0])
+    delegates = assign_delegates(layout, cell, height=2)
     assert {registry.members[voter].uplink_kbps for voter in delegates} == {256, 1_000}
     assert {registry.members[peer].uplink_kbps for peer in delegates.values()} == {5_000}
     loads = [count + layout.is_relay(peer) for peer, count in Counter(delegates.values()).items()]
     assert max(loads) - min(loads) <= 1
-    assert cell.holders[0] not in delegates.values()
+    assert next(cell.iterate_leaders(2)) not in delegates.values()
 
 
 def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
@@ -195,7 +195,7 @@ def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)
     )
     layout = build_layout(Registry(members))
-    loads = Counter(assign_delegates(layout, layout.cells[0], leader=9).values())
+    loads = Counter(assign_delegates(layout, layout.cells[0], height=2).values())
     assert loads[0] <= 2 * max(count for peer, count in loads.items() if peer != 0)
 
 

@@ -29,19 +29,20 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
 
 
 @lru_cache(maxsize=8)
-def assign_delegates(layout: Layout, cell: Cell, leader: int) -> Mapping[int, int]:
+def assign_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
     """Return the delegate of each voter that has one.
 
     Each voter, slowest first, gets the holder that would finish sending its votes first, unless
-    that takes longer than sending its own. The leader has enough to send, and gets none.
-    Relaying the labels counts as one vote.
+    that takes longer than sending its own. The leader and the proposer have enough to send, and
+    get none. Relaying the labels counts as one vote.
     """
     members = layout.partition.registry.members
 
     def get_rate(peer: int) -> int:
         return min(get_uplink_kbps(members[peer]), MAX_KBPS)  # no higher hint can be checked
 
-    holders = [holder for holder in reversed(cell.holders) if holder != leader] or [leader]
+    busy_peers = (next(cell.iterate_leaders(height)), next(layout.iterate_proposers(height)))
+    holders = [peer for peer in cell.holders[::-1] if peer not in busy_peers] or [*cell.holders]
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
     counts = [1 + layout.is_relay(holder) for holder in holders]
     heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]

@@ -45,7 +45,7 @@ class FailureDetector:
         self._heard_times: dict[int, float] = {}
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
-        self._report_time = -math.inf
+        self._report_start_time = self._report_time = -math.inf  # of the first and the last report
 
     def get_session(self, peer: int) -> int:
         """Return a number that changes whenever messages to `peer` may have been lost."""
@@ -101,9 +101,15 @@ class FailureDetector:
             watch.suspicion_time += seconds
 
     def adopt_suspicions(self, peers: PeerSet) -> None:
-        """Suspect each of `peers` once it is watched, unless it was heard recently."""
+        """Suspect each of `peers` once it is watched, unless it was heard recently.
+
+        Reports cover different parts of the fleet, so those of the last moments add up.
+        """
+        now = self._context.now
         if peers:
-            self._reported, self._report_time = peers, self._context.now
+            if now > self._report_start_time + self._timing.demand_lease:
+                self._reported, self._report_start_time = NO_PEERS, now
+            self._reported, self._report_time = self._reported | peers, now
 
     def clear_suspicions(self, peers: PeerSet) -> None:
         self.suspected -= peers

@@ -44,8 +44,7 @@ class Disperser:
     def __init__(
         self, context: Context, epoch: Epoch, cell: Cell, codec: VectorCodec, bases: UploadBases
     ) -> None:
-        leader = next(cell.iterate_leaders(epoch.height))
-        self.delegates = assign_delegates(epoch.layout, cell, leader)
+        self.delegates = assign_delegates(epoch.layout, cell, epoch.height)
         self._context = context
         self._epoch = epoch
         self._cell = cell

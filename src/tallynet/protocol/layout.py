@@ -232,8 +232,10 @@ class Layout:
         if node < self._relay_count:
             substitutes = self._relay_substitutes
             yield substitutes[-1 - node % len(substitutes)]
+            # Each further choice is a rotation of the relays, so few peers get two more nodes.
             for step in range(1, RELAY_SUBSTITUTE_COUNT):
-                yield substitutes[mix_integers(node, step) % len(substitutes)]
+                offset = step * self._relay_count // RELAY_SUBSTITUTE_COUNT
+                yield self.ranked[(node + offset) % self._relay_count]
             yield from self._iterate_inbound_peers(mix_integers(node))
 
     def _iterate_inbound_peers(self, offset: int) -> Iterator[int]:

@@ -39,12 +39,13 @@ class Supervisor:
         self._coverages: dict[int, int] = {}  # by closed cell
         self._leaderless_cells: set[int] = set()
         self._should_close = False
+        self._shared_suspicions = NO_PEERS
         self._progress: Progress | None = None  # as last sent to the cells
         self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
         # When each condition began to hold.
         self._voting_time = self._quorum_time = self._closed_time = math.inf
         self._arrival_time = -math.inf  # when a cell last began to vote, or a voter returned
-        self._progress_time = -math.inf
+        self._progress_time = self._sharing_time = -math.inf
 
     @property
     def is_voting(self) -> bool:
@@ -108,7 +109,11 @@ class Supervisor:
         # If a peer of the layout is gone, some output will probably never be pushed.
         delay = 0 if unreachable & self._epoch.layout.reachable else context.timing.pull_delay
         if context.wait_until(self._closed_time + delay):
-            self._tallier.runner.demand_task(self._epoch.graph.root, unreachable)
+            # Each change is passed on to all unfinished tasks, so changes are collected first.
+            if context.now >= self._sharing_time:
+                self._shared_suspicions = unreachable
+                self._sharing_time = context.now + context.timing.poll_interval
+            self._tallier.runner.demand_task(self._epoch.graph.root, self._shared_suspicions)
 
     def build_final(self) -> tuple[Final, bytes] | None:
         """Return the outcome and the encoded labels, once they cover exactly the closed sets."""

@@ -17,7 +17,7 @@ from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import TaskRequest, TaskResult
 from tallynet.protocol.restorer import Restorer
 from tallynet.protocol.serialization import RemoteProtocolError
-from tallynet.protocol.task_graph import Edge, Task
+from tallynet.protocol.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.task_output import Output, combine_inputs, decode_output, encode_output
 from tallynet.protocol.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
@@ -156,8 +156,11 @@ class TaskRunner:
                 executors = self._graph.iterate_executors(edge.task, height)
                 executor = context.detector.select_peer(executors)
                 executor = context.index if executor is None else executor
-                if job.retries.claim_send(edge, executor):
-                    request = TaskRequest(context.height, height, edge, job.unreachable, job.job_id)
+                unreachable = job.unreachable
+                if self._graph.get_kind(edge.task) is TaskKind.COUNT:
+                    unreachable &= self._epoch.layout.cells[edge.task.group].voters
+                if job.retries.claim_send((edge, unreachable), executor):  # news is sent at once
+                    request = TaskRequest(context.height, height, edge, unreachable, job.job_id)
                     context.send_message(executor, request)
 
     def _resume_counting(self) -> None:
