@@ -3,11 +3,19 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol import catch_up
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import RelayChunk
+from tallynet.protocol.messages import HistoryPage, RelayChunk
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.network import Cut
-from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
+from tests.simulation.support import (
+    count_sent_messages,
+    join_peers,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
 
 CHUNK_BYTES = 16  # a proposal has about 8 chunks
 
@@ -53,3 +61,15 @@ def test_one_of_two_duelling_proposers_finishes(peer_count, seed):
 
     marks = (Mark.PROPOSER_PREEMPTED, Mark.BALLOT_DEFERRED)
     assert any(count_marks(simulation, mark) for mark in marks)
+
+
+def test_history_page_ends_at_its_limit_of_membership_changes(monkeypatch):
+    monkeypatch.setattr(catch_up, "CHANGES_PER_PAGE", 1)
+    simulation = start_network(5)
+    simulation.stop_peers([0])
+    for _ in range(3):
+        join_peers(simulation, 1)
+    message_counts = count_sent_messages(simulation)
+    start_peers(simulation, [0])
+
+    assert message_counts[HistoryPage] == 3

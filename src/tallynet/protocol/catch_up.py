@@ -12,6 +12,8 @@ from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import HistoryPage, HistoryRequest
 
 DECISIONS_PER_PAGE = 128
+CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
+SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
 
 
 class CatchUp:
@@ -38,6 +40,8 @@ class CatchUp:
         self._request_time = math.inf
         self._buffered: list[Decision] = []
         self._retries = Retries(context)
+        # Until when a page may be in transit, by (requester, its session, start height).
+        self._page_times: dict[tuple[int, int, int], float] = {}
 
     def reset_progress(self) -> None:
         """Forget what referred to the height that the peer has just left."""
@@ -54,17 +58,19 @@ class CatchUp:
 
     def handle_request(self, sender: int, request: HistoryRequest) -> None:
         context, history = self._context, self._history
-        # A page can take seconds to arrive, so an early repeat of the request is ignored.
-        key = (sender, request.start_height)
-        if not self._retries.claim_send(key, sender, context.timing.max_retry_delay):
+        self._page_times = {key: t for key, t in self._page_times.items() if context.now < t}
+        key = (sender, context.detector.get_session(sender), request.start_height)
+        if key in self._page_times:
             return
         start = max(1, request.start_height)
-        heights = range(start, min(start + DECISIONS_PER_PAGE, history.height))
-        labels = None
-        if heights.stop == history.height and request.last_final_round < history.last_final_round:
+        decisions, change_count = self._read_page(start)
+        if decisions:
+            delay = context.timing.max_retry_delay + change_count * SECONDS_PER_CHANGE
+            self._page_times[key] = context.now + delay
+        labels, is_last = None, start + len(decisions) == history.height
+        if is_last and request.last_final_round < history.last_final_round:
             has_previous = request.last_final_round == history.last_final_round - 1
             labels = self._labels.export_labels(history.last_final_round, has_previous)
-        decisions = [history.get_decision(height) for height in heights]
         context.send_message(sender, HistoryPage(context.height, decisions, labels))
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
@@ -101,6 +107,16 @@ class CatchUp:
     @property
     def _next_height(self) -> int:
         return self._history.height + len(self._buffered)
+
+    def _read_page(self, start_height: int) -> tuple[list[Decision], int]:
+        """Return the decisions, and the number of their joins and removals."""
+        decisions, change_count = list[Decision](), 0
+        for height in range(start_height, self._history.height)[:DECISIONS_PER_PAGE]:
+            decisions.append(decision := self._history.get_decision(height))
+            change_count += len(decision.joins) + len(decision.removals)
+            if change_count >= CHANGES_PER_PAGE:
+                break
+        return decisions, change_count
 
     def _buffer_decision(self, decision: Decision) -> None:
         buffered, epoch = self._buffered, self._history.epoch
