@@ -32,3 +32,14 @@ The reference design has a thin peer sign its upload. Instead, the voter names i
 the cell leader over its own authenticated connection, and fragments alone admit nothing. That saves
 a signature check for each of 96 holders. It stops a vote in another peer's name, and not a delegate
 that alters the content; the trust model excludes that.
+
+## The cell leader's uplink
+
+An `Admit` for 125 votes has 1.6 KB, and went to 99 holders: 172 KB, or 0.28 s of a fast link, between
+the last receipt and the tally. Holders already have each vote's id with its fragment. `CellAppend`
+sends a bitmap and a hash to those that have reported every vote of the entry, and the whole entry to
+the few others: 35 KB (simulated).
+
+Counting before the `Close` commits would save about 0.25 s more (calculated). It was not built: it
+helps only a cell in which every voter has voted, which a real fleet rarely has, and a wrong guess
+would have to be recalled from every level of the butterfly.

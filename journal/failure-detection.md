@@ -32,3 +32,17 @@ Times are p99 of single runs at 100 peers, on a machine with other load.
 A ping to a delegate waits behind the upload on the same connection. On a link slow enough for the
 upload to outlast the timeout, the voter would change delegates for ever. This was found by reading.
 The grace is the upload's expected time, and doubles with each upload.
+
+## A silent loss of 30%
+
+Killed processes reset their connections; phones that lose their signal do not. Simulated p99 at 1,000
+peers, with half of the votes acknowledged:
+
+| change | seconds |
+| --- | --- |
+| before, in two layouts | 18.6 and 28.4 |
+| A task repeats its requests as soon as it learns of new suspicions, reports add up in the detector, and a new cell leader pings all its voters at once | 15.2 and 15.4 (two seeds) |
+
+Each level of the tally had waited for its retransmission timer, up to 8 s, and a report about one cell
+had replaced the report about the fleet. What remains is two detections in a row: 6 s for a cell's
+leader, and 5 s for its successor to find the other voters gone. The changes were not measured apart.

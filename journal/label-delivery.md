@@ -21,3 +21,18 @@ Relays passed on partial replies after 0.3 s, so a subtree with one thin leaf de
 that much at each level. The delay is now 0.08 s; speed.md has its gain.
 
 With the fastest 30% lost, the relays have 1 Mbit/s and need 4.5 s for 6 children. That remains.
+
+## Later changes
+
+Simulated p99 of `keyboard` at 1,000 peers, round 3, each by itself against 1.71 s:
+
+| change | seconds | taken |
+| --- | --- | --- |
+| chunks of 4 KB | 1.64 | yes |
+| partial replies after 0.02 s | 1.68 | 0.04 s, since each is a message |
+| fan-out 10, or 4 | 1.75, 1.79 | no |
+| no gather level | 1.69 | no: the proposer would have 147 inputs |
+
+After a loss of 30%, hashed substitutes gave one peer four relay nodes (2.2 MB). A first choice among
+the peers that relay nothing, and then rotations of the relays, give it two: the p99 with
+incompressible labels went from 11.6 to 9.1 s (simulated).

@@ -32,3 +32,10 @@ peers on 32 cores, 1,027 samples then made no correction to right hints. The tab
 before this change; docs/performance.md has the current figures.
 
 A sample costs 8 KB once an hour, or 2 B/s.
+
+## A hint that no sample can refute
+
+With 10% of the hints wrong, one peer still uploaded 1.1 MB in every round. Its hint was 50 Mbit/s for
+a link of 5, and a sample cannot tell rates above 8 Mbit/s apart, so it was never corrected and was the
+delegate of about 20 votes. Delegation now caps every rate at 8 Mbit/s. At 400 simulated peers, the p99 of
+rounds 3 and 4 went from 2.66 and 2.65 s to 1.97 and 1.73 s; right hints give 1.63 and 1.60 s.

@@ -25,7 +25,8 @@ as lost, so that every attempt was aborted; in the other the directive to close 
 | repair under repeated 30% losses | from 20 peers with cells of 10, to 40 peers in one cell | Not justified: the original had found a real bug, several repaired fragments on one keeper. That is fixed, and both versions run. |
 | the simulator's bound on wipes | counts a peer until it leaves its wiped height | Right for safety; accepted once bug 1 had a directed test. |
 | removal with an index out of range | expects 400, not 422 | As strict. |
-| a vector acknowledged after a wipe | 6 peers in place of 5, since one wipe of 5 now causes the abort too early; assertions unchanged | Not read by a second reader. |
+| a vector acknowledged after a wipe | 6 peers in place of 5, since one wipe of 5 now causes the abort too early; assertions unchanged | As strict: it fails without the fix. |
+| two tests of a peer that reaches only one other | "a quorum is counted" in place of "every connected peer" | Enough for the promises, but looser than the product. They now require every peer except those two. |
 
 ## From the runs on separate machines
 
@@ -46,5 +47,5 @@ counters, not from a trace. A directive that only answered a backup's report cou
 lead, so backups never stepped down; and a rival retried within 2 s, while an Accept on a thin link
 takes 12 s or more. Directives no longer count, and the delay doubles with each preemption, up to
 45 s. The first version of that fix failed 4 directed tests, because after a long delay the next ballot
-was already stale; the counter now jumps by the delay. The simulator's links have no rate, so it cannot
-produce this duel, and there is no regression test for it yet.
+was already stale; the counter now jumps by the delay. That diagnosis was incomplete: slow-proposals.md
+has the cause and the regression tests.

@@ -1,0 +1,38 @@
+# How many fragments rebuild a vote
+
+## Problem
+
+A retained tally must survive the loss of 30% of the peers: random ones, one cohort or the fastest.
+The number of slices allowed each cell exactly its mean share of that loss. The independent check
+counted fragments on simulated disks, for 240 peers of which 156 were equally fast. Losing 72 of those
+left some vote unreadable in 4% of 1,000 draws, and in 20% if 80 peers had been down during the round.
+No seed could show it: with at most 16 probes, a seed has at most 16 slices.
+
+## Changes
+
+| change | effect |
+| --- | --- |
+| Cells get equal shares of each cohort, not only of each rate | The loss of a cohort has almost no variance. |
+| A margin of 4 standard deviations of the fastest-peers loss | Both figures became 0 of 1,000. But one of 300 draws failed at 1,000 peers, as 7 cells at 3.8 deviations will. |
+| **A margin of 5** | No draw of `test_durability.py` fails. |
+| A holder fetches the fragments that it missed after 1 minute, not 10, starting with the rounds since its last process | Shortens the time for which other holders keep two fragments each. |
+
+Only the rate class that is lost in part has a variance. On the `mobile` links the fastest 30% are a
+whole class, so the code stays at 49 of 99. Taking all holders as equally fast would have been simpler,
+and would have cost 17% more fragment bytes there (calculated).
+
+## The byte target for incompressible votes
+
+The target is a mean upload of 3.75 V. The simulated upload at 1,000 peers is 4.2 V:
+
+| part | V |
+| --- | --- |
+| slices and parity, 99 of 49 | 2.13 |
+| the labels, which do not compress either | 0.99 |
+| partial tallies | 0.65 |
+| thin voters' copies | 0.21 |
+| TCP acknowledgements and control messages | 0.25 |
+
+Reaching it takes about 63 slices. The fastest 30% are 37 of a cell's 99 holders, which leaves 62
+fragments at best, and 54 of a vote that was just admitted. So the target and the durability promise exclude each other in this design, and the
+promise wins. The reference design's estimate of 3.2 to 3.5 V has no room for a label vector of 1 V.
