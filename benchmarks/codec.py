@@ -2,7 +2,8 @@
 
 Usage: python benchmarks/codec.py HARNESS_DIRECTORY [--workloads keyboard ...] [--rounds 1 2 5]
 
-Sizes are payload bytes. Times are medians in one warm process; "cold" includes a new codec.
+Sizes are payload bytes. Times are medians of CPU time. Before each call the caches are evicted, as
+they are in a peer that runs it once a round; --warm omits that.
 """
 
 import argparse
@@ -25,15 +26,17 @@ from tallynet.tally.vector import Vector, split_range
 PROBE_COUNT, CLASS_COUNT = 50_000, 32_000
 PEER_COUNT, CELL_COUNT = 1_000, 8
 SLICE_COUNT, FRAGMENT_COUNT, TALLY_ROW_COUNT = 48, 96, 350
+EVICTION_BYTES = 2**26
 WORKLOADS = ["keyboard", "trained", "random_votes", "close"]
 
 
-def measure_microseconds(function: Callable[[], object]) -> float:
-    durations = []
+def measure_microseconds(function: Callable[[], object], is_warm: bool) -> float:
+    durations, eviction_buffer = [], np.zeros(0 if is_warm else EVICTION_BYTES, np.uint8)
     for _ in range(15):
-        start = time.perf_counter()
+        eviction_buffer += 1
+        start = time.thread_time()
         function()
-        durations.append(time.perf_counter() - start)
+        durations.append(time.thread_time() - start)
     return statistics.median(durations) * 1e6
 
 
@@ -43,7 +46,9 @@ def load_generator(name: str, seed: int) -> Callable[[int, Vector | None], Vecto
     return importlib.import_module(name).build_workload(PEER_COUNT, seed).generate_votes
 
 
-def measure_round(votes: Vector, labels: Vector, reference: Vector | None) -> dict[str, float]:
+def measure_round(
+    votes: Vector, labels: Vector, reference: Vector | None, is_warm: bool
+) -> dict[str, float]:
     """Check every round trip, and return the figures by name."""
 
     def build_codec() -> VectorCodec:
@@ -82,7 +87,7 @@ def measure_round(votes: Vector, labels: Vector, reference: Vector | None) -> di
         "fleet tally, bytes": len(encode_tally(merge_tallies(tallies), codec)),
     }
     operations: dict[str, Callable[[], object]] = {
-        "encode vote, cold": lambda: build_codec().encode_slices(votes[0], SLICE_COUNT),
+        "build codec, encode vote": lambda: build_codec().encode_slices(votes[0], SLICE_COUNT),
         "encode fragments": lambda: encode_fragments(encoded_votes[0], FRAGMENT_COUNT),
         "decode fragments": lambda: decode_fragments(
             surviving_fragments, SLICE_COUNT, FRAGMENT_COUNT
@@ -96,7 +101,9 @@ def measure_round(votes: Vector, labels: Vector, reference: Vector | None) -> di
         "encode labels": lambda: codec.encode_labels(labels),
         "decode labels": lambda: codec.decode_labels(encoded_labels, 0, PROBE_COUNT),
     }
-    return sizes | {f"{name}, us": measure_microseconds(run) for name, run in operations.items()}
+    return sizes | {
+        f"{name}, us": measure_microseconds(run, is_warm) for name, run in operations.items()
+    }
 
 
 def main() -> None:
@@ -105,6 +112,7 @@ def main() -> None:
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     parser.add_argument("--rounds", nargs="+", type=int, default=[1, 2, 5])
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--warm", action="store_true")
     arguments = parser.parse_args()
     sys.path += [str(arguments.harness_directory), str(arguments.harness_directory / "workloads")]
 
@@ -116,7 +124,9 @@ def main() -> None:
             parts = np.array_split(votes, SLICE_COUNT, axis=1)
             labels = np.concatenate([count_votes(part, 0).compute_labels() for part in parts])
             if round_number in arguments.rounds:
-                columns[f"{name} {round_number}"] = measure_round(votes, labels, reference)
+                columns[f"{name} {round_number}"] = measure_round(
+                    votes, labels, reference, arguments.warm
+                )
             reference = labels
     print("| |", " | ".join(columns), "|")
     print("| --- " * (len(columns) + 1) + "|")

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from tallynet.tally.codec import MAXIMUM_CLASS_COUNT, VectorCodec
+from tallynet.tally.entropy import Stream, encode_streams
 from tallynet.tally.histogram import count_votes
 from tallynet.tally.packing import pack_bits, unpack_bits
 from tallynet.tally.vector import (
@@ -117,6 +118,22 @@ def test_corrupt_slice_has_the_same_effect_in_a_batch_as_alone(
             check_class_range(vector, codec.class_count)
             expected_tally = count_votes(np.stack([votes[0], vector, votes[0]]), 0)
             assert codec.count_slices(batch, 0, codec.probe_count) == expected_tally
+
+
+@pytest.mark.parametrize(
+    ("streams", "message"),
+    [
+        ([[0], [], [], [], [], [], [], []], "numbers of run gaps and run lengths"),
+        ([[99], [1], [], [], [], [], [], [0, 0]], "exceed their range"),
+        ([[0], [1], [], [], [], [], [], [0]], "number of classes"),
+        ([[0], [1], [], [], [0], [0], [], [0]], "first miss of a message is a repeat"),
+        ([[0], [0], [], [], [], [], [], [1_000]], "expected less than 1000"),
+    ],
+)
+def test_inconsistent_streams_are_rejected(streams: list[list[int]], message: str) -> None:
+    [body] = encode_streams([Stream(np.array(s, np.int64), np.array([0, len(s)])) for s in streams])
+    with pytest.raises(DecodeError, match=message):
+        VectorCodec(100, 1_000, None).decode_slices([b"\x01" + body])
 
 
 def test_invalid_arguments_are_rejected() -> None:

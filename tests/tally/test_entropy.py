@@ -63,7 +63,7 @@ def test_batch_matches_the_naive_encoder(generator: np.random.Generator) -> None
     ("fields", "body", "error"),
     [
         ([(31, 5)], b"", "shorter than its header"),
-        ([(4, 5), (9, 4), (1, 4), (0, 5)], b"\x01", "shorter than its prefixes"),
+        ([(4, 5), (9, 4), (1, 4), (0, 5)], b"\x01", "shorter than its streams"),
         ([(31, 5), (1, 31), (2**31 - 1, 31), (0, 5)], b"\x01", "number of prefixes"),
         ([(4, 5), (7, 4), (1, 4), (0, 5)], bytes(6) + b"\x02" + bytes(6), "less than 48"),
         ([(4, 5), (1, 4), (1, 4), (8, 5)], b"\x01\x00\x00", "widths of its suffixes"),

@@ -38,10 +38,15 @@ def test_largest_key_round_trips() -> None:
     check_round_trip(count_votes(votes, 0), codec)
 
 
-def test_section_with_fewer_counts_than_gaps_is_rejected() -> None:
-    lengths = [2, 0, *[0] * 7, 1, 1, *[0] * 7]
+def test_payload_size_is_bounded_by_the_rows_and_voters() -> None:
+    with pytest.raises(DecodeError, match="1000 bytes; expected 1 to 480"):
+        decode_tally(b"\x01" * 1_000, 0, 10, 2, VectorCodec(10, 32_000, None))
+
+
+def test_payload_with_fewer_counts_than_indices_is_rejected() -> None:
+    lengths = [2, 0, 0, 0, 0, 2, 0, 0, 0, 0, 1, 0, 0, 0, 0]
     [body] = encode_streams([Stream(np.zeros(n, np.int64), np.array([0, n])) for n in lengths])
-    with pytest.raises(DecodeError, match="numbers of gaps and counts"):
+    with pytest.raises(DecodeError, match="2 indices for 1 counts"):
         decode_tally(b"\x01" + body, 0, 10, 1, VectorCodec(10, 2, np.zeros(10, np.int32)))
 
 

@@ -21,17 +21,17 @@ from tallynet.tally.packing import compute_packed_size, unpack_bitmap
 from tallynet.tally.reference import sort_indices
 from tallynet.tally.vector import ABSTAIN, DecodeError, IntegerArray, Vector, check_limit
 
-_WINDOW_BITS = -13  # negative for a stream without header and checksum
-_COMPRESSION_LEVEL = 4
-_MEMORY_LEVEL = 6
+_WINDOW_BITS = -15  # negative for a stream without header and checksum
 
 
 def encode_changes(vector: Vector, reference: Vector, class_count: int) -> bytes:
     is_changed = vector != reference
     values = vector.take(_sort_changes(is_changed.nonzero()[0], reference, class_count)) - ABSTAIN
-    bitmap = _deflate_bytes(np.packbits(is_changed, bitorder="little").tobytes(), zlib.Z_RLE)
+    bitmap = np.packbits(is_changed, bitorder="little").tobytes()
+    # Run lengths gain only if very few probes have changed.
+    options = [_deflate_bytes(bitmap, strategy) for strategy in (zlib.Z_HUFFMAN_ONLY, zlib.Z_RLE)]
     data = values.astype(_get_value_type(class_count)).tobytes()
-    return bitmap + _deflate_bytes(data, zlib.Z_DEFAULT_STRATEGY)
+    return min(options, key=len) + _deflate_bytes(data, zlib.Z_DEFAULT_STRATEGY)
 
 
 def decode_changes(body: bytes, reference: Vector, class_count: int) -> Vector:
@@ -58,9 +58,7 @@ def _get_value_type(class_count: int) -> np.dtype[Any]:
 
 
 def _deflate_bytes(data: bytes, strategy: int) -> bytes:
-    compressor = zlib.compressobj(
-        _COMPRESSION_LEVEL, zlib.DEFLATED, _WINDOW_BITS, _MEMORY_LEVEL, strategy
-    )
+    compressor = zlib.compressobj(wbits=_WINDOW_BITS, strategy=strategy)
     return compressor.compress(data) + compressor.flush()
 
 

@@ -21,7 +21,7 @@ import numpy as np
 from tallynet.tally.dictionary import decode_ranks, encode_ranks
 from tallynet.tally.entropy import Stream, decode_streams, encode_streams
 from tallynet.tally.reference import ClassRanking
-from tallynet.tally.runs import decode_flags, encode_runs, find_runs
+from tallynet.tally.runs import decode_flags, encode_runs, find_runs, group_indices
 from tallynet.tally.vector import (
     ABSTAIN,
     DecodeError,
@@ -91,13 +91,10 @@ def _compute_delta(
 
 def _build_streams(delta: Delta, boundaries: IntegerArray, ranking: ClassRanking) -> list[Stream]:
     is_abstention, miss_indices, misses = delta
-    is_miss = np.zeros(len(is_abstention), np.bool_)
-    is_miss[miss_indices] = True
-    starts, stops = miss_runs = find_runs(is_miss, boundaries)
-    # A miss copies the preceding flag, so that it interrupts no run of abstentions.
-    is_abstention[miss_indices] = is_abstention.take(starts - 1).repeat(stops - starts)
-
     miss_boundaries = miss_indices.searchsorted(boundaries)
+    miss_runs = group_indices(miss_indices, miss_boundaries)
+    # A miss copies the preceding flag, so that it interrupts no run of abstentions.
+    is_abstention[miss_indices] = is_abstention.take(miss_runs.starts - 1).repeat(miss_runs.lengths)
     is_repeat = _find_repeats(misses, miss_boundaries)
     new_misses = (~is_repeat).nonzero()[0]
     ranks = ranking.get_ranks(misses.take(new_misses))

@@ -12,6 +12,7 @@ from tallynet.tally.vector import ABSTAIN, Vector, compute_lengths, find_run_bou
 
 # The arrays of a larger batch cost more in page faults and cache misses than the calls they save.
 _BATCH_BYTES = 24_000
+_BATCH_PROBE_COUNT = 2**18
 
 
 def count_deltas(
@@ -19,16 +20,17 @@ def count_deltas(
 ) -> Tally:
     """Return the tally of the slices whose bodies are `messages`, and whose labels are `labels`."""
     row_count, order = len(labels), ranking.sort_probes(labels)
-    # A vote has the key `row * class_count + class`.
+    # A vote has the key `row * class_count + class`, an unsigned integer of 32 or 64 bits.
     key_type = np.min_scalar_type(max(row_count * ranking.class_count, 2**16))
     row_keys = (np.arange(row_count + 1) * ranking.class_count).astype(key_type)
     sorted_row_keys = row_keys.take(order)
     match_counts, key_arrays = np.full(row_count, len(messages)), []
-    batch_count = min(1 + sum(map(len, messages)) // _BATCH_BYTES, len(messages))
-    for first, last in pairwise(split_range(0, len(messages), batch_count)):
+    byte_count, probe_count = sum(map(len, messages)), len(messages) * row_count
+    batch_count = 1 + max(byte_count // _BATCH_BYTES, probe_count // _BATCH_PROBE_COUNT)
+    for first, last in pairwise(split_range(0, len(messages), min(batch_count, len(messages)))):
         boundaries = np.arange(last - first + 1) * row_count
         is_changed, indices, classes = decode_delta(messages[first:last], boundaries, ranking)
-        is_changed[indices] = True
+        is_changed[indices] = True  # So far it held only the abstentions.
         match_counts -= is_changed.reshape(-1, row_count).sum(0, np.min_scalar_type(last - first))
         key_arrays.append(np.tile(sorted_row_keys, last - first).take(indices))
         key_arrays[-1] += classes.view(np.uint32)

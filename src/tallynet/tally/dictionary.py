@@ -13,7 +13,7 @@ from tallynet.tally.vector import Integers, compute_lengths, find_run_boundaries
 
 _TIER_COUNT = 32
 # With fewer ranks in the mean part, a dictionary saves about 1% of the bytes, and is not built.
-_MINIMUM_RANKS_PER_PART = 192
+_MINIMUM_RANKS_PER_PART = 256
 
 
 def encode_ranks(ranks: Stream, ranking: ClassRanking) -> tuple[Stream, Stream]:

@@ -32,7 +32,6 @@ from tallynet.tally.vector import (
     DecodeError,
     IntegerArray,
     Integers,
-    Vector,
     check_limit,
     compute_boundaries,
     compute_lengths,
@@ -64,8 +63,8 @@ def encode_streams(streams: Sequence[Stream]) -> list[bytes]:
     prefix_starts, size = boundaries[:-1] + header_sizes, int(boundaries[-1])
 
     data = write_fields((header_offsets[:-1] + 8 * boundaries[:-1]).ravel(), header.ravel(), size)
-    data |= build_bitmap(prefixes.move_offsets(prefix_starts, True), size)
-    data |= write_fields(suffixes.move_offsets(prefix_starts + prefixes.sizes), values, size)
+    data |= build_bitmap(prefixes.take_offsets(prefix_starts, is_last_bit=True), size)
+    data |= write_fields(suffixes.take_offsets(prefix_starts + prefixes.sizes), values, size)
     messages = data.tobytes()
     return [messages[start:stop] for start, stop in pairwise(boundaries.tolist())]
 
@@ -73,7 +72,7 @@ def encode_streams(streams: Sequence[Stream]) -> list[bytes]:
 def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]:
     """Invert `encode_streams`. Time and memory are linear in the size of the messages.
 
-    Raise DecodeError if any message is invalid.
+    Raise DecodeError if any message is invalid. The messages must be under 128 MiB in all.
     """
     data, sizes = b"".join(messages), np.array([len(message) for message in messages])
     starts = compute_boundaries(sizes)[:-1]
@@ -89,8 +88,9 @@ def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]
     )
     prefix_sizes, lengths, parameters = header[0], header[1:-stream_count], header[-stream_count:]
     suffix_sizes = sizes - header_sizes - prefix_sizes
-    if np.count_nonzero(suffix_sizes < 0):
-        raise DecodeError("a message is shorter than its prefixes")
+    # A suffix has at least k bits. This also keeps the 32-bit sums of widths from overflowing.
+    if np.count_nonzero((lengths * parameters).sum(axis=0) > 8 * suffix_sizes):
+        raise DecodeError("a message is shorter than its streams")
     prefix_starts = starts + header_sizes
 
     widths = _read_prefixes(data, prefix_starts, prefix_sizes, lengths)
@@ -101,7 +101,7 @@ def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]
     suffixes = _Section(widths, lengths)
     if np.count_nonzero(suffixes.sizes != suffix_sizes):
         raise DecodeError("a message's size does not match the widths of its suffixes")
-    values = read_fields(data, suffixes.move_offsets(prefix_starts + prefix_sizes), widths)
+    values = read_fields(data, suffixes.take_offsets(prefix_starts + prefix_sizes), widths)
     values |= np.left_shift(has_leading_bit, widths, dtype=np.int64)
 
     boundaries = compute_boundaries(lengths.T).T
@@ -121,10 +121,13 @@ class _Section:
         self._shifts = local_offsets[:-1] - segment_offsets[:-1].reshape(lengths.shape)
         self.sizes = (local_offsets[-1] + 7) >> 3  # in bytes, per message
 
-    def move_offsets(self, starts: IntegerArray, is_end: bool = False) -> Integers:
-        """Return each field's bit offset, given the byte at which each message's section starts."""
-        offsets = self._offsets[1:] if is_end else self._offsets[:-1]
-        offsets += (self._shifts + 8 * starts - is_end).astype(np.int32).repeat(self._lengths)
+    def take_offsets(self, starts: IntegerArray, is_last_bit: bool = False) -> Integers:
+        """Return the offset of each field's first or last bit. Only one call is allowed.
+
+        `starts` has the byte at which each message's section starts.
+        """
+        offsets = self._offsets[1:] if is_last_bit else self._offsets[:-1]
+        offsets += (self._shifts + 8 * starts - is_last_bit).astype(np.int32).repeat(self._lengths)
         return offsets
 
 
@@ -141,11 +144,8 @@ def _split_integers(
     bit_lengths -= 1
     np.maximum(bit_lengths, widths, out=widths)
     clear_high_bits(values, widths)
-    return (
-        parameters.reshape(lengths.shape),
-        _Section(prefix_widths, lengths),
-        _Section(widths, lengths),
-    )
+    prefixes, suffixes = _Section(prefix_widths, lengths), _Section(widths, lengths)
+    return parameters.reshape(lengths.shape), prefixes, suffixes
 
 
 def _select_parameters(bit_lengths: Integers, lengths: IntegerArray) -> IntegerArray:
@@ -181,17 +181,15 @@ def _read_prefixes(
     prefixes = compute_gaps(ones, boundaries, origins)
     if len(sizes) == 1:
         return prefixes
-    shifts = (local_starts[:-1] + boundaries[:-1]).ravel() - compute_boundaries(lengths.ravel())[
-        :-1
-    ]
-    indices = shifts.repeat(lengths.ravel())
+    sources, targets = local_starts[:-1] + boundaries[:-1], compute_boundaries(lengths.ravel())
+    indices = (sources.ravel() - targets[:-1]).repeat(lengths.ravel())
     indices += np.arange(len(ones))
     return prefixes.take(indices)
 
 
 def compute_gaps(
-    values: IntegerArray, boundaries: IntegerArray, origins: IntegerArray | int
-) -> IntegerArray:
+    values: Integers, boundaries: IntegerArray, origins: IntegerArray | int
+) -> Integers:
     """Return the number of integers skipped before each of the strictly ascending `values`.
 
     The count restarts at each of `boundaries`, from the origin of the same index.
@@ -216,5 +214,5 @@ def accumulate_gaps(
     return values
 
 
-def compute_bit_lengths(values: Integers) -> Vector:
+def compute_bit_lengths(values: Integers) -> Integers:
     return np.frexp(values)[1]  # Exact, since the values are below 2^53.

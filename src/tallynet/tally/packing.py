@@ -1,9 +1,9 @@
-"""Non-negative integers as bit fields. Bit i of a byte string is bit i % 8 of its byte i // 8."""
+"""Bit fields, bitmaps and LEB128. Bit i of a byte string is bit i % 8 of its byte i // 8."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tallynet.tally.vector import DecodeError, IntegerArray, Integers
+from tallynet.tally.vector import DecodeError, Flags, IntegerArray, Integers
 
 # A field is accessed through the 64-bit word that starts at the 16-bit unit of its first bit.
 MAXIMUM_FIELD_WIDTH = 48
@@ -49,7 +49,7 @@ def build_bitmap(indices: Integers, size: int) -> NDArray[np.uint8]:
     return np.packbits(bits, bitorder="little")
 
 
-def unpack_bitmap(data: bytes) -> NDArray[np.bool_]:
+def unpack_bitmap(data: bytes) -> Flags:
     return np.unpackbits(np.frombuffer(data, np.uint8), bitorder="little").view(np.bool_)
 
 

@@ -71,7 +71,7 @@ def sort_indices(keys: Integers, limit: int, part_boundaries: Sequence[int] = ()
     pairs = np.left_shift(
         keys, index_width, dtype=np.int32 if limit << index_width <= 2**31 else np.int64
     )
-    del keys
+    del keys  # It may be a temporary array, whose memory the next one can reuse.
     pairs |= np.arange(len(pairs), dtype=pairs.dtype)
     for start, stop in pairwise(part_boundaries or (0, len(pairs))):
         pairs[start:stop].sort()

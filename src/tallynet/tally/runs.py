@@ -10,12 +10,18 @@ import numpy as np
 
 from tallynet.tally.entropy import Stream, accumulate_gaps, compute_gaps
 from tallynet.tally.packing import build_bitmap, unpack_bitmap
-from tallynet.tally.vector import DecodeError, Flags, IntegerArray, compute_lengths
+from tallynet.tally.vector import (
+    DecodeError,
+    Flags,
+    IntegerArray,
+    compute_lengths,
+    find_run_boundaries,
+)
 
 
 class Runs(NamedTuple):
     starts: IntegerArray
-    stops: IntegerArray
+    lengths: IntegerArray
 
 
 def find_runs(flags: Flags, boundaries: IntegerArray) -> Runs:
@@ -24,12 +30,20 @@ def find_runs(flags: Flags, boundaries: IntegerArray) -> Runs:
     is_joined = np.empty(len(flags) + 1, np.bool_)
     np.logical_and(flags[:-1], flags[1:], out=is_joined[1:-1])
     is_joined[boundaries] = False
-    return Runs((flags > is_joined[:-1]).nonzero()[0], (flags > is_joined[1:]).nonzero()[0] + 1)
+    starts, lasts = (flags > is_joined[:-1]).nonzero()[0], (flags > is_joined[1:]).nonzero()[0]
+    return Runs(starts, lasts - starts + 1)
+
+
+def group_indices(indices: IntegerArray, index_boundaries: IntegerArray) -> Runs:
+    """Return the result of `find_runs`, given the ascending `indices` of the true values."""
+    firsts = find_run_boundaries(indices - np.arange(len(indices)), index_boundaries.tolist())
+    return Runs(indices.take(firsts[:-1]), compute_lengths(firsts))
 
 
 def encode_runs(runs: Runs, boundaries: IntegerArray) -> tuple[Stream, Stream]:
-    run_boundaries, lengths = runs.starts.searchsorted(boundaries), runs.stops - runs.starts
-    gaps = compute_gaps(runs.stops, run_boundaries, boundaries) - lengths
+    starts, lengths = runs
+    run_boundaries = starts.searchsorted(boundaries)
+    gaps = compute_gaps(starts + lengths, run_boundaries, boundaries) - lengths
     return Stream(gaps, run_boundaries), Stream(lengths - 1, run_boundaries)
 
 

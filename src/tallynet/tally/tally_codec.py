@@ -8,8 +8,9 @@ similar rows both give small gaps.
 A payload is a mode byte and a body. Both modes hold the entries in key order:
 
 - 0, varints, for up to 32 entries: the entry count, the key gaps, the counts - 1, in LEB128.
-- 1, streams (entropy.py): the key gaps of each section, then the counts - 1 of each section. The
-  first section is column 0, and the other entries are split evenly.
+- 1, streams (entropy.py): the key gaps; the gaps of the indices of the counts above 1; those
+  counts - 2. Each of these three sequences is cut into 5 streams: column 0, and then quarters of
+  the other entries.
 
 The voter count and the range are not in the payload. See journal/tally-encoding.md.
 """
@@ -41,7 +42,10 @@ from tallynet.tally.vector import (
 
 _MAXIMUM_VARINT_ENTRY_COUNT = 32
 # Gaps grow with the rank and counts shrink, so each section has its own code parameters.
-_SECTION_COUNT = 9
+_SECTION_COUNT = 5
+# No valid payload is longer, so these limit the memory that decoding takes.
+_MAXIMUM_HEADER_BYTES = 80
+_MAXIMUM_ENTRY_BYTES = 20
 
 
 class _Mode(IntEnum):
@@ -61,17 +65,23 @@ def encode_tally(tally: Tally, codec: VectorCodec) -> bytes:
     keys += positions.repeat(row_lengths)
     order = keys.argsort()
     keys = keys.take(order)
-    gaps = compute_gaps(keys, np.array([0, len(keys)]), 0)
+    gaps = _compute_all_gaps(keys)
     excess_counts = tally.counts.take(order).astype(np.int64) - 1
     if len(keys) <= _MAXIMUM_VARINT_ENTRY_COUNT:
         values = [len(keys), *gaps.tolist(), *excess_counts.tolist()]
         return bytes([_Mode.VARINTS]) + pack_varints(values)
 
     boundaries = [0, *split_range(int(keys.searchsorted(row_count)), len(keys), _SECTION_COUNT - 1)]
+    indices = (excess_counts > 0).nonzero()[0]
+    index_boundaries = indices.searchsorted(boundaries).tolist()
     streams = [
-        Stream(array[first:last], np.array([0, last - first]))
-        for array in (gaps, excess_counts)
-        for first, last in pairwise(boundaries)
+        _build_stream(array[first:last])
+        for array, sections in (
+            (gaps, boundaries),
+            (_compute_all_gaps(indices), index_boundaries),
+            (excess_counts.take(indices) - 1, index_boundaries),
+        )
+        for first, last in pairwise(sections)
     ]
     return bytes([_Mode.STREAMS]) + encode_streams(streams)[0]
 
@@ -85,9 +95,9 @@ def decode_tally(
     """
     labels = codec.get_reference_labels(start, stop)
     row_count = len(labels)
-    gaps, excess_counts = _read_entries(payload)
+    gaps, excess_counts = _read_entries(payload, row_count * min(voter_count, codec.class_count))
     key_limit = (codec.ranking.rank_count + 1) * row_count
-    keys = accumulate_gaps(Stream(gaps, np.array([0, len(gaps)])), 0, key_limit)
+    keys = accumulate_gaps(_build_stream(gaps), 0, key_limit)
     check_limit(excess_counts, voter_count)
 
     columns = keys // (row_count or 1)
@@ -114,20 +124,36 @@ def decode_tally(
     )
 
 
-def _read_entries(payload: bytes) -> Integers:
-    """Return two rows: the key gaps and the counts - 1."""
-    if not payload:
-        raise DecodeError("the payload is empty")
+def _read_entries(payload: bytes, maximum_entry_count: int) -> tuple[Integers, Integers]:
+    """Return the key gaps and the counts - 1."""
+    maximum_size = _MAXIMUM_HEADER_BYTES + maximum_entry_count * _MAXIMUM_ENTRY_BYTES
+    if not 1 <= len(payload) <= maximum_size:
+        raise DecodeError(f"the payload has {len(payload)} bytes; expected 1 to {maximum_size}")
     mode, body = payload[0], bytes(payload[1:])
     if mode == _Mode.VARINTS:
         values = unpack_varints(body, 1 + 2 * _MAXIMUM_VARINT_ENTRY_COUNT)
         if not values or len(values) != 1 + 2 * values[0]:
             raise DecodeError(f"the payload's {len(values)} integers do not match its entry count")
-        return np.array(values[1:], np.int64).reshape(2, -1)
+        entries = np.array(values[1:], np.int64)
+        return entries[: values[0]], entries[values[0] :]
     if mode != _Mode.STREAMS:
         raise DecodeError(f"mode {mode} is unknown")
-    arrays = [stream.values for stream in decode_streams([body], 2 * _SECTION_COUNT)]
-    lengths = [len(array) for array in arrays]
-    if lengths[:_SECTION_COUNT] != lengths[_SECTION_COUNT:]:
-        raise DecodeError("a section has different numbers of gaps and counts")
-    return np.concatenate(arrays).reshape(2, -1)
+    arrays = [stream.values for stream in decode_streams([body], 3 * _SECTION_COUNT)]
+    gaps, index_gaps, large_counts = (
+        np.concatenate(arrays[first : first + _SECTION_COUNT])
+        for first in range(0, len(arrays), _SECTION_COUNT)
+    )
+    if len(index_gaps) != len(large_counts):
+        raise DecodeError(f"there are {len(index_gaps)} indices for {len(large_counts)} counts")
+    excess_counts = np.zeros_like(gaps)
+    excess_counts[accumulate_gaps(_build_stream(index_gaps), 0, len(gaps))] = large_counts + 1
+    return gaps, excess_counts
+
+
+def _build_stream(values: Integers) -> Stream:
+    """Return `values` as a stream of a batch of one message."""
+    return Stream(values, np.array([0, len(values)]))
+
+
+def _compute_all_gaps(values: Integers) -> Integers:
+    return compute_gaps(*_build_stream(values), 0)
