@@ -119,8 +119,9 @@ class CountModel:
     def distill_labels(self, probes: Array, labels: Array) -> None:
         """Replace the labels of the contexts that have a new one, and keep all others."""
         latest = _count_trigrams(Examples(probes, labels).select_rows(labels != ABSTAIN))
-        is_replaced = np.isin(self._labels.keys >> WORD_BITS, latest.keys >> WORD_BITS)
-        self._labels = self._labels.select_entries(~is_replaced).add_counts(latest)
+        contexts = self._labels.keys >> WORD_BITS
+        is_kept = look_up_values(latest.keys >> WORD_BITS, latest.counts, contexts, 0) == 0
+        self._labels = self._labels.select_entries(is_kept).add_counts(latest)
         self._distilled = None
 
     def get_state(self) -> State:

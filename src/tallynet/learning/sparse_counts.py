@@ -50,9 +50,11 @@ class SparseCounts(NamedTuple):
         return look_up_values(self.keys, self.counts, keys, 0)
 
     def add_counts(self, other: "SparseCounts") -> "SparseCounts":
-        return SparseCounts.from_keys(
-            np.concatenate([self.keys, other.keys]), np.concatenate([self.counts, other.counts])
-        )
+        keys = np.concatenate([self.keys, other.keys])
+        order = np.argsort(keys, kind="stable")  # merges the two sorted runs in linear time
+        starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
+        counts = np.concatenate([self.counts, other.counts])[order]
+        return SparseCounts(keys[order[starts]], np.add.reduceat(counts, starts))
 
     def select_entries(self, mask: Array) -> "SparseCounts":
         return SparseCounts(self.keys[mask], self.counts[mask])
