@@ -16,6 +16,7 @@ from pathlib import Path
 
 import click
 import numpy as np
+from msgspec.structs import replace
 
 from tallynet.client import Client, VotePendingError
 from tallynet.cluster.creation import create_cluster
@@ -27,7 +28,6 @@ from tallynet.demo.summary import CentralizedBaseline
 from tallynet.demo.traffic import TrafficMeter
 from tallynet.learning.count_model import CountModel
 from tallynet.learning.evaluation import (
-    FleetAccuracy,
     PhoneAccuracy,
     PhoneEvaluator,
     average_accuracies,
@@ -37,7 +37,6 @@ from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples
 from tallynet.learning.synthetic import CLASS_COUNT, SyntheticCorpus
 from tallynet.learning.task import Task
-from tallynet.protocol.genesis import Settings
 from tallynet.tally.histogram import count_votes
 from tallynet.tally.vector import compute_vector_digest
 
@@ -80,9 +79,7 @@ def measure_phone(scenario: Scenario, peer: PeerEntry) -> tuple[PhoneAccuracy, P
 @contextlib.contextmanager
 def run_network(task: Task, peer_count: int, first_port: int) -> Iterator[Cluster]:
     roster = build_loopback_roster(peer_count, first_port, first_port + peer_count)
-    settings = Settings(
-        task_digest=task.compute_digest(), straggler_timeout_seconds=TIMEOUT_SECONDS
-    )
+    settings = replace(task.create_settings(), straggler_timeout_seconds=TIMEOUT_SECONDS)
     with (
         tempfile.TemporaryDirectory(prefix="tallynet-") as directory,
         run_cluster(create_cluster(Path(directory, "cluster"), roster, settings)) as cluster,
@@ -114,10 +111,6 @@ def run_round(
     return summary
 
 
-def convert_to_percent(accuracy: FleetAccuracy) -> dict[str, float]:
-    return {name: round(100 * v, 2) for name, v in (accuracy.tests | accuracy.languages).items()}
-
-
 @click.command(help=__doc__)
 @click.option("--seed", default=11)
 @click.option("--peers", "peer_count", default=1000, help="Each needs about 60 MB.")
@@ -142,7 +135,7 @@ def main(is_static: bool, worker_count: int, first_port: int, **parameters: int)
         "voting": average_accuracies(dict(enumerate(voting))),
         "centralized": CentralizedBaseline(scenario).measure_accuracy(scenario.round_count),
     }
-    results = {name: convert_to_percent(accuracy) for name, accuracy in accuracies.items()}
+    results = {name: accuracy.convert_to_percent() for name, accuracy in accuracies.items()}
     click.echo(json.dumps(parameters | {"is_static": is_static} | results | {"rounds": rounds}))
 
 

@@ -18,12 +18,10 @@ from tallynet.learning.evaluation import (
     generate_global_test,
 )
 from tallynet.learning.learner import Array, Learner
-from tallynet.learning.neural_model import NeuralModel
 from tallynet.learning.next_word import concatenate_examples
 from tallynet.learning.synthetic import (
     CLASS_COUNT,
     LANGUAGE_NAMES,
-    PROBE_COUNT,
     SyntheticCorpus,
     assign_language,
 )
@@ -57,9 +55,7 @@ class Fleet:
                 for i in indices or self.indices
             }
         )
-        return {
-            name: round(100 * v, 2) for name, v in (accuracy.tests | accuracy.languages).items()
-        }
+        return accuracy.convert_to_percent()
 
     def measure_distilled_accuracy(
         self, distiller: CountModel, indices: Sequence[int] = ()
@@ -82,10 +78,42 @@ def collect_votes(models: Sequence[Learner], probes: Array) -> tuple[Array, Arra
 
 def measure_payload_kilobytes(votes: Array, labels: Array, previous: Array | None) -> list[float]:
     """Return the mean size of a vote and the size of the labels."""
-    codec = VectorCodec(PROBE_COUNT, CLASS_COUNT, previous)
+    codec = VectorCodec(len(labels), CLASS_COUNT, previous)
     sample = votes[:SIZE_SAMPLE_COUNT]
     vote_size = np.mean([sum(map(len, codec.encode_slices(v, SLICE_COUNT))) for v in sample])
     return [round(vote_size / 1000, 1), round(len(codec.encode_labels(labels)) / 1000, 1)]
+
+
+def train_federated(fleet: Fleet, row_wise: bool) -> tuple[Embeddings, list[float]]:
+    """Run FedAvg, 2 epochs a round. Return the model and a phone's mean KB up and down per round.
+
+    Only changed rows are sent, as float16 and without their indices.
+    """
+    model = Embeddings(CLASS_COUNT)
+    total_weight = sum(len(examples.targets) for examples in fleet.examples)
+    uploaded_counts, downloaded_counts = [], []
+    for _ in range(ROUND_COUNT):
+        start = {name: array.copy() for name, array in model.get_state().items()}
+        update_sums = np.zeros_like(model.parameters)
+        row_weights = np.zeros((len(update_sums), 1), np.float32)
+        for examples in fleet.examples:
+            model.set_state(start | {"is_seen": model.is_seen})
+            for _ in range(2):
+                model.train_epoch(examples)
+            rows = np.flatnonzero(model.get_state()["squared_gradients"])
+            update = (model.parameters[rows] - start["parameters"][rows]).astype(np.float16)
+            update_sums[rows] += len(examples.targets) * update.astype(np.float32)
+            row_weights[rows] += len(examples.targets)
+            uploaded_counts.append(len(rows))
+        downloaded_counts.append(np.count_nonzero(row_weights))
+        mean_update = update_sums / (row_weights.clip(min=1) if row_wise else total_weight)
+        model.set_state(
+            dict(model.get_state())
+            | {"parameters": start["parameters"] + mean_update}
+            | {"squared_gradients": start["squared_gradients"]}
+        )
+    row_counts = (np.mean(uploaded_counts), np.mean(downloaded_counts))
+    return model, [round(count * 2 * DIMENSION / 1000, 1) for count in row_counts]
 
 
 @click.group()
@@ -170,57 +198,16 @@ def measure_absent_language(fleet: Fleet, language: str) -> Results:
     return results
 
 
-@main.command("neural")
-@click.pass_obj
-def measure_neural_model(fleet: Fleet) -> Results:
-    """The neural model alone, after voting, and centralized."""
-    probes = fleet.create_task().select_probes(1)
-    models = [NeuralModel(CLASS_COUNT, examples) for examples in fleet.examples]
-    local = fleet.measure_accuracy(lambda i: models[i].predict_words)
-    for _ in range(ROUND_COUNT):
-        _, labels = collect_votes(models, probes)
-        for model in models:
-            model.distill_labels(probes, labels)
-    all_examples = concatenate_examples(fleet.examples)
-    centralized = NeuralModel(CLASS_COUNT, all_examples).embeddings
-    return {
-        "local_only": local,
-        "voting": fleet.measure_accuracy(lambda i: models[i].predict_words),
-        "centralized": fleet.measure_accuracy(lambda _: centralized.predict_words),
-    }
-
-
 @main.command("fedavg")
 @click.option("--row-wise", is_flag=True, help="Average each row over the phones that changed it.")
 @click.pass_obj
 def measure_federated_averaging(fleet: Fleet, row_wise: bool) -> Results:
-    """FedAvg of the neural model: 2 epochs a round; phones upload changed rows as float16."""
-    model = Embeddings(CLASS_COUNT)
-    total_weight = sum(len(examples.targets) for examples in fleet.examples)
-    changed_row_counts = []
-    for _ in range(ROUND_COUNT):
-        start = {name: array.copy() for name, array in model.get_state().items()}
-        update_sums = np.zeros_like(model.parameters)
-        row_weights = np.zeros((len(update_sums), 1), np.float32)
-        for examples in fleet.examples:
-            model.set_state(start | {"is_seen": model.is_seen})
-            for _ in range(2):
-                model.train_epoch(examples)
-            rows = np.flatnonzero(model.get_state()["squared_gradients"])
-            update = (model.parameters[rows] - start["parameters"][rows]).astype(np.float16)
-            update_sums[rows] += len(examples.targets) * update.astype(np.float32)
-            row_weights[rows] += len(examples.targets)
-            changed_row_counts.append(len(rows))
-        mean_update = update_sums / (row_weights.clip(min=1) if row_wise else total_weight)
-        model.set_state(
-            dict(model.get_state())
-            | {"parameters": start["parameters"] + mean_update}
-            | {"squared_gradients": start["squared_gradients"]}
-        )
+    """FedAvg of the neural model's embeddings."""
+    model, (upload_kilobytes, _) = train_federated(fleet, row_wise)
     return {
         "row_wise": row_wise,
         "fedavg": fleet.measure_accuracy(lambda _: model.predict_words),
-        "upload_kilobytes": round(np.mean(changed_row_counts) * 2 * DIMENSION / 1000),
+        "upload_kilobytes": round(upload_kilobytes),
     }
 
 

@@ -17,7 +17,6 @@ from tallynet.demo.scenario import Scenario
 from tallynet.errors import OperatorError
 from tallynet.learning.synthetic import LANGUAGE_NAMES, assign_language
 from tallynet.learning.task import Task
-from tallynet.protocol.genesis import Settings
 from tallynet.runtime.directory import CONFIG_NAME, load_peer_config
 
 MINORITY_HOST = "127.0.0.2"  # of the peers that a partition cuts off
@@ -39,13 +38,8 @@ def create_network(directory: Path, scenario: Scenario, task: Task) -> tuple[Clu
         )
         for index in range(scenario.peer_count)
     ]
-    settings = Settings(
-        probe_count=task.probe_count,
-        class_count=task.class_count,
-        task_digest=task.compute_digest(),
-        # All phones share this machine's cores, so the last one may vote long after the first.
-        straggler_timeout_seconds=TIMEOUT_SECONDS / 2,
-    )
+    # All phones share this machine's cores, so the last one may vote long after the first.
+    settings = replace(task.create_settings(), straggler_timeout_seconds=TIMEOUT_SECONDS / 2)
     cluster = create_cluster(directory, roster, settings)
     proxied_peers = cluster.peers if has_partition else ()
     routes = [_move_listener(cluster.get_peer_directory(p), ports.pop()) for p in proxied_peers]
