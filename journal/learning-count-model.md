@@ -57,22 +57,14 @@ Accuracy of the absent phones before, after distilling the three missed rounds, 
 | 12 | 19.71, 19.30, 19.71 | 21.08, 20.85, 21.08 |
 | 13 | 18.76, 18.40, 18.76 | 21.64, 21.39, 21.64 |
 
-That result depends on disjoint vocabularies. On the files of `benchmarks/learning_text.py`, with
-the tally in process and each word assigned to the language that types it most often:
+That result depends on disjoint vocabularies. [learning-abstention.md](learning-abstention.md) has
+real text, and the stricter rule that it led to. The figures in this file are of the earlier rule.
 
-| absent | own accuracy: before, absent, returned | its probes with another language's label, %: before, absent |
-| --- | --- | --- |
-| en | 13.20, 12.09, 13.20 | 9.7, 30.9 |
-| cs | 10.33, 10.07, 10.33 | 42.2, 18.2 |
-| de | 11.74, 11.53, 11.74 | 11.6, 25.7 |
-| es | 15.74, 15.43, 15.74 | 33.1, 41.0 |
-| it | 11.27, 10.71, 11.27 | 22.5, 47.1 |
-| pl | 9.59, 9.46, 9.59 | 41.6, 41.2 |
-| ru | 10.12, 10.11, 10.12 | 0.4, 0.2 |
+## CPU time
 
-The "before" column is high because short words such as "a" belong to several languages. English
-falls below local-only (12.29) until it votes again. Not tried: a returning phone could ignore the
-labels of rounds whose record shows that its cohort was absent.
+`np.unique` and `np.isin` sorted arrays that were already sorted. A stable sort of the two runs and a
+binary search cut the distillation of 50,000 labels from 24–33 ms to 5–6 ms (three alternating runs
+on a busy machine), with equal accuracies.
 
 ## Real text
 

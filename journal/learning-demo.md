@@ -29,6 +29,28 @@ is killed. The round waits for it, so the kill is always inside the round, and t
 lower participant count. The same command then gave 23 participants and 2.2 s in round 5: the votes
 of the other six killed phones were counted, and no attempt was aborted.
 
+## Cutting the network without root
+
+| option | why not |
+| --- | --- |
+| firewall rules in a user namespace | needs unprivileged namespaces, which containers often forbid, and more programs |
+| SIGSTOP | a pause: the minority does not run, so it cannot show that it finalizes nothing |
+| a fault switch in the peer | test code in the product, and the transport would not be exercised |
+| **a TCP proxy per peer** | chosen; it needed only `listen_port` in `peer.json` |
+
+Only the proxy was built. It holds bytes and does not reset connections: a real partition is silent,
+and the stale messages that arrive after the heal are the retransmissions that must not count twice.
+The proxy's kernel still acknowledges segments, so the peers' `TCP_USER_TIMEOUT` does not fire; they
+detect the cut by their own timeouts.
+
+With two faults in one run, the withholding phone could still be restarting when its next fault round
+began, and the round would not wait for it. So all learners now wait before a fault round until all
+have completed the previous one. That also removed the restart flag and the re-reporting of a round.
+
+Eight runs with 4 to 60 peers and both faults, in either order and in adjacent rounds, passed both
+audits with no aborted attempt. The slowest phone of a partitioned round had its labels after 7 to
+16 s, on a busy machine.
+
 ## Errors that named the wrong thing
 
 - If a peer died before its learner started, the learner failed first and the error named it. The
