@@ -44,7 +44,7 @@ def _reject_nan(context: click.Context, parameter: click.Parameter, value: float
     "peer_count",
     type=click.IntRange(1, MAX_PEER_COUNT),
     required=True,
-    help="The number of peers. Each takes about 0.5 MB of memory.",
+    help="The number of peers. Each takes about 0.4 MB of memory.",
 )
 @click.option(
     "--probes",

@@ -41,7 +41,6 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((VectorCodec,), "encode_slices", _build_vector_key),
     ((VectorCodec,), "encode_labels", _build_vector_key),
     ((VectorCodec,), "decode_slices", lambda codec, slices: (codec, *slices)),
-    ((VectorCodec,), "count_slices", lambda codec, slices, *bounds: (codec, *bounds, *slices)),
     ((VectorCodec,), "decode_labels", _build_value_key),
     ((disperser, restorer), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, restorer, upload_bases), "compute_vector_digest", id),
