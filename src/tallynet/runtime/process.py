@@ -3,9 +3,8 @@
 import os
 from pathlib import Path
 
-# Libraries read these when they are imported. journal/transport.md has the gain of each.
+# NumPy's BLAS reads these when it is imported, and would otherwise start one thread per core.
 _IMPORT_ENVIRONMENT = {
-    # NumPy's BLAS would start one thread per core.
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
     "VECLIB_MAXIMUM_THREADS": "1",
