@@ -5,7 +5,7 @@ import pytest
 
 from tallynet.learning import Bridge
 from tallynet.learning.bridge import Architecture
-from tallynet.learning.neural_model import NeuralModel, describe_neural_model
+from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
 from tallynet.learning.next_word import Examples
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import count_votes
@@ -28,6 +28,11 @@ class Matrix:
         self.rows[indices] = rows
 
 
+def create_bridge(learner, **options):
+    """Values are multiples of 0.25, and class 7 is 0."""
+    return Bridge(learner.describe_architecture(), value_bits=4, value_limit=1.75, **options)
+
+
 def merge_rows(bridge, learners, round_number=1):
     votes = np.stack([bridge.create_vote(learner, round_number) for learner in learners])
     labels = count_votes(votes, 0).compute_labels(0)
@@ -37,7 +42,7 @@ def merge_rows(bridge, learners, round_number=1):
 def test_each_row_is_averaged_over_the_peers_that_changed_it():
     first = Matrix([[1, -9], [0.26, 0.5], [0.3, 0.3]], changes=[1, 1, 0])
     second = Matrix([[0.5, -1.25], [-1, -1], [0.7, 0.7]], changes=[1, 0, 0])
-    bridge = Bridge(first.describe_architecture(), stripe_count=1)
+    bridge = create_bridge(first, stripe_count=1)
     assert merge_rows(bridge, [first, second]) == [2, 2]
     assert first.rows[:2].tolist() == second.rows[:2].tolist() == [[0.75, -1.5], [0.25, 0.5]]
     assert (first.rows[2, 0], second.rows[2, 0]) == (np.float32(0.3), np.float32(0.7))
@@ -45,7 +50,7 @@ def test_each_row_is_averaged_over_the_peers_that_changed_it():
 
 def test_stripes_of_consecutive_merges_cover_each_row_once():
     learner = Matrix(np.full((7, 2), 0.3), changes=np.ones(7))
-    bridge = Bridge(learner.describe_architecture(), period=2, stripe_count=3)
+    bridge = create_bridge(learner, period=2, stripe_count=3)
     stripes = [bridge.select_stripe(round_number).tolist() for round_number in range(1, 9)]
     assert stripes == [[], [0, 3, 6], [], [1, 4], [], [2, 5], [], [0, 3, 6]]
     row_counts = [merge_rows(bridge, [learner], number)[0] for number in range(1, 7)]
@@ -57,7 +62,7 @@ def test_stripes_of_consecutive_merges_cover_each_row_once():
 def test_vote_has_the_most_changed_rows_that_fit_the_budget(budget_bytes):
     random = np.random.default_rng(0)
     learner = Matrix(random.normal(size=(1000, 16)), changes=1 + random.permutation(1000))
-    bridge = Bridge(learner.describe_architecture(), stripe_count=1, budget_bytes=budget_bytes)
+    bridge = create_bridge(learner, stripe_count=1, budget_bytes=budget_bytes)
     vote = bridge.create_vote(learner, 1)
     payload = VectorCodec(len(vote), bridge.class_count, None).encode_labels(vote)
     assert 0.9 * budget_bytes < len(payload) <= budget_bytes
@@ -67,7 +72,7 @@ def test_vote_has_the_most_changed_rows_that_fit_the_budget(budget_bytes):
 
 def test_row_without_a_label_for_each_value_is_kept():
     learner = Matrix(np.ones((2, 2)), changes=[0, 0])
-    bridge = Bridge(learner.describe_architecture(), stripe_count=1)
+    bridge = create_bridge(learner, stripe_count=1)
     assert bridge.apply_labels(learner, 1, np.array([7, -1, 7, 7])) == 1
     assert learner.rows.tolist() == [[1, 1], [0, 0]]
 
@@ -100,12 +105,12 @@ def test_invalid_option_is_refused(options):
         Bridge(Architecture("matrix", 20, 2, ""), **options)
 
 
-def test_neural_models_learn_each_other_s_words_without_any_label():
+def test_neural_models_exchange_words_without_any_label():
     last_words = [np.tile(np.arange(start, start + 20), 100) for start in (1, 30)]
     texts = [Examples(np.stack([0 * last, last], axis=1), last + 1) for last in last_words]
     models = [NeuralModel(60, text) for text in texts]
     assert not (models[0].predict_words(texts[1].contexts) == texts[1].targets).any()
-    merge_rows(Bridge(describe_neural_model(60), stripe_count=1), models)
+    merge_rows(create_neural_bridge(60, stripe_count=1), models)
     assert np.mean(models[0].predict_words(texts[1].contexts) == texts[1].targets) > 0.9
 
 

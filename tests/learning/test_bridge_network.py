@@ -6,9 +6,9 @@ from fractions import Fraction
 import numpy as np
 
 from tallynet.audit import audit_round
-from tallynet.learning import Bridge, Task, TrainingLoop
+from tallynet.learning import Task, TrainingLoop
 from tallynet.learning.count_model import CountModel
-from tallynet.learning.neural_model import NeuralModel, describe_neural_model
+from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
 from tallynet.learning.next_word import Examples
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
 from tests.learning.support import get_settings
@@ -42,7 +42,7 @@ def test_merged_rows_are_the_integer_mean_on_every_peer(create_running_cluster, 
     random = np.random.default_rng(0)
     words = [random.integers(4 * index, 4 * index + 12, (500, 3)) for index in range(4)]
     texts = [Examples(array[:, :2], array[:, 2]) for array in words]
-    bridge = Bridge(describe_neural_model(CLASS_COUNT), period=2, stripe_count=2)
+    bridge = create_neural_bridge(CLASS_COUNT, period=2, stripe_count=2)
     task = Task(random.integers(CLASS_COUNT, size=(30, 2)), CLASS_COUNT, 30, bridge=bridge)
     cluster = create_running_cluster(4, **get_settings(task))
     clients = [peer.create_client() for peer in cluster.peers]

@@ -29,7 +29,7 @@ def test_digest_covers_every_field_but_not_the_memory_layout():
 
 def test_bridge_adds_averaged_probes_and_the_classes_of_its_values():
     task = Task(np.arange(5), class_count=2, probe_count=5, bridge=Bridge(ARCHITECTURE))
-    assert task.format_init_options().startswith("--probes 17 --classes 15 --averaged-probes 12 ")
+    assert task.format_init_options().startswith("--probes 17 --classes 255 --averaged-probes 12 ")
 
 
 def test_equal_value_limits_give_equal_digests():

@@ -17,8 +17,8 @@ from tallynet.protocol.interface import RoundRecord
 
 TASK = Task(np.arange(20), class_count=20, probe_count=2, rotation_count=2)
 ARCHITECTURE = Architecture("model", row_count=1, row_width=1, initial_digest="a")
-# With this limit, the class c stands for the value c - 7.
-BRIDGE_TASK = replace(TASK, bridge=Bridge(ARCHITECTURE, period=2, stripe_count=1, value_limit=7))
+# With this limit, the class c stands for the value c - 127.
+BRIDGE_TASK = replace(TASK, bridge=Bridge(ARCHITECTURE, period=2, stripe_count=1, value_limit=127))
 
 
 class InMemoryPeer:
@@ -204,11 +204,11 @@ def test_each_merge_is_applied_once_despite_a_failure_a_restart_and_an_absence(c
         loop.run_until(2)
     outcome = loop.run_round()
     assert (outcome.labels.tolist(), outcome.merged_row_count) == ([2, 2], 1)
-    assert peer.last_vote == [0, 1, 11]
+    assert peer.last_vote == [0, 1, 131]
 
     learner, peer = MergingLearner(), InMemoryPeer(last_final_round=4, task=BRIDGE_TASK)
     TrainingLoop(learner, BRIDGE_TASK, peer, checkpoint_path).run_until(5)
-    assert learner.distilled_rounds == [1, -5, 2, 3, -3, 4, 5]
+    assert learner.distilled_rounds == [1, -125, 2, 3, -123, 4, 5]
     assert peer.last_vote == [0, 1, -1]
 
 

@@ -18,10 +18,10 @@ from tallynet.cli.options import (
 )
 from tallynet.client import Client
 from tallynet.errors import OperatorError
-from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT, Bridge
+from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT
 from tallynet.learning.checkpoint import restore_checkpoint
 from tallynet.learning.count_model import CountModel
-from tallynet.learning.neural_model import NeuralModel, describe_neural_model
+from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
 from tallynet.learning.task import Task
@@ -116,7 +116,7 @@ def build_task(
     task = build_text_task(public_text, class_count, probe_count, rotation_percent)
     if bridge_period is not None:
         try:
-            bridge = Bridge(describe_neural_model(task.class_count), bridge_period, **given_options)
+            bridge = create_neural_bridge(task.class_count, period=bridge_period, **given_options)
             task = dataclasses.replace(task, bridge=bridge)
         except ValueError as error:
             raise click.UsageError(str(error)) from error

@@ -60,8 +60,9 @@ class Bridge(Struct, frozen=True):
     period: int = 1  # rounds per merge
     stripe_count: int = DEFAULT_STRIPE_COUNT  # merges that cover every row once
     budget_bytes: int = DEFAULT_BUDGET_BYTES  # for the encoded values of one peer in one merge
-    value_bits: int = 4
-    value_limit: float = 1.75  # a vote clips each value to this magnitude
+    # A merged value is a multiple of value_limit / (2^(value_bits - 1) - 1), clipped to that limit.
+    value_bits: int = 8
+    value_limit: float = 4.0
 
     def __post_init__(self) -> None:
         limits = {

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tallynet.learning.bridge import Architecture
+from tallynet.learning.bridge import Architecture, Bridge
 from tallynet.learning.embeddings import Embeddings
 from tallynet.learning.evidence import has_word_evidence
 from tallynet.learning.learner import Array, State
@@ -22,9 +22,13 @@ PRIVATE_EPOCH_COUNT = 3
 EMBEDDING_WEIGHT = 2
 
 
-def describe_neural_model(class_count: int) -> Architecture:
-    """Return the architecture for a `Bridge`. Its rows are E1 and O; merging E2 gains nothing."""
-    rows = Embeddings(class_count).parameters[: 2 * class_count]
+def create_neural_bridge(class_count: int, **options: int) -> Bridge:
+    """Return a bridge for `NeuralModel`, whose accuracy needs only 4 bits per value."""
+    return Bridge(_describe_architecture(class_count), value_bits=4, value_limit=1.75, **options)
+
+
+def _describe_architecture(class_count: int) -> Architecture:
+    rows = Embeddings(class_count).parameters[: 2 * class_count]  # E1 and O; E2 gains nothing
     return Architecture.from_initial_rows("NeuralModel", rows)
 
 
@@ -91,7 +95,7 @@ class NeuralModel:
         return scores
 
     def describe_architecture(self) -> Architecture:
-        return describe_neural_model(self._class_count)
+        return _describe_architecture(self._class_count)
 
     def measure_row_changes(self) -> Array:
         """Count the private examples of each row. Negative samples and labels are not evidence."""
