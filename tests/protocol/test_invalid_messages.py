@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 import pytest
 
+from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerSet
+from tallynet.protocol import messages
 from tallynet.protocol.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.messages import decode_messages, encode_messages
@@ -126,3 +128,11 @@ def test_altered_messages_raise_only_remote_protocol_errors(seed):
     for step in range(160):
         network.run_step(mutation_probability=0.05 if step > 40 else 0)
     assert 0 < network.rejection_count < network.frame_count
+
+
+def test_frame_whose_peer_sets_expand_past_the_limit_is_refused():
+    full_set = PeerSet((1 << MAX_PEER_INDEX + 1) - 1)
+    frame = encode_messages([messages.CarryRequest(2, 0, full_set)] * 400)
+    assert len(frame) < 8_000
+    with pytest.raises(msgspec.DecodeError, match="peer sets need more than"):
+        decode_messages(frame)

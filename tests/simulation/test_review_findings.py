@@ -4,9 +4,14 @@ import itertools
 import math
 
 import pytest
+from msgspec import structs
 
+from tallynet.consensus.messages import Log, Reply
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
+from tallynet.protocol.messages import RelayReply
+from tallynet.protocol.serialization import RemoteProtocolError, encode_value
 from tallynet.protocol.timing import Timing
 from tallynet.protocol.voter import Vote
 from tallynet.simulation.network import Cut
@@ -158,3 +163,25 @@ def test_holder_fetches_the_fragments_that_it_missed_within_minutes():
     assert all(
         simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height) for peer in range(6)
     )
+
+
+def test_uplink_of_an_unregistered_peer_is_never_decided():
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    decision = Decision(*epoch.position, Abort(""), epoch.registry.indices)
+    acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
+    for peer, is_valid in ((4, True), (5, False)):
+        proposal = Proposal(structs.replace(decision, uplinks={peer: 1_000}))
+        assert acceptor.verify_entry(encode_value(proposal)) is is_valid
+
+
+@pytest.mark.parametrize("entries", [(), (b"",), (b"a", b"b")])
+def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    process = simulation.nodes[next(epoch.layout.iterate_proposers(epoch.height))].process
+    ballot = process.peer._attempt.fleet_acceptor.state.promised
+    reply = Reply(ballot, newer_log=Log(ballot, entries))
+    message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True)
+    with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
+        process.peer.handle_message(0, message, process.clock.read_time())

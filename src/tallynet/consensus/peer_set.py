@@ -45,16 +45,20 @@ class PeerSet:
             return cls(cls.from_indices(bounds[1::2])._bits - cls.from_indices(bounds[::2])._bits)
         raise ValueError(f"expected a bitmap or run lengths of peer indices up to {MAX_PEER_INDEX}")
 
+    @property
+    def byte_count(self) -> int:
+        """The size of the bitmap."""
+        return (self._bits.bit_length() + 7) // 8
+
     def encode_compact(self) -> bytes | list[int]:
         """Return the little-endian bitmap or, for a nearly empty or full set, run lengths.
 
         The runs alternate between indices that are absent and present, and start at index 0.
         """
-        byte_count = (self._bits.bit_length() + 7) // 8
         bounds = PeerSet(self._bits ^ self._bits << 1)
-        if len(bounds) * _BYTES_PER_RUN < byte_count:
+        if len(bounds) * _BYTES_PER_RUN < self.byte_count:
             return [stop - start for start, stop in itertools.pairwise([0, *bounds])]
-        return self._bits.to_bytes(byte_count, "little")
+        return self._bits.to_bytes(self.byte_count, "little")
 
     def build_mask(self, length: int) -> NDArray[np.bool_]:
         """Return whether each index below `length` is in the set, which has no higher index."""

@@ -101,6 +101,11 @@ class FleetAcceptor(DurableAcceptor):
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
         decision.check_position(epoch.position)
         self._context.verifier.require_signatures(list_changes(decision))
+        # Otherwise the registry would depend on how many decisions a peer applies at once.
+        if not decision.uplinks.keys() <= epoch.registry.members.keys():
+            raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
+        if not all(epoch.registry.is_unused_index(member.index) for member in decision.joins):
+            raise RemoteProtocolError("a peer joins with an index that is already used")
         if not isinstance(outcome, Final):
             return None
         if len(outcome.coverages) != len(epoch.layout.cells):

@@ -119,6 +119,7 @@ class CellLeader:
             self._should_close = True
             self._carry.repeat_old_searches()
         self._last_report = None  # the sender may be a new proposer
+        self._router.record_directive(sender, 0, self._cell.index)
         # A directive may only answer this peer's report, which must not keep a backup leading.
         if not self._is_leading:
             self._take_role(is_voting=True)

@@ -17,7 +17,7 @@ from tallynet.protocol.cell_log import Admissions, VoteId
 from tallynet.protocol.decision import Decision, Uplinks
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import Progress
-from tallynet.protocol.serialization import build_decoder, encode_value
+from tallynet.protocol.serialization import BoundedDecoder, encode_value
 from tallynet.protocol.task_graph import Edge
 
 WIRE_VERSION = 1
@@ -352,7 +352,7 @@ def _build_message_union() -> object:
     return functools.reduce(operator.or_, leaves)
 
 
-_decoder = build_decoder(GenericAlias(list, (_build_message_union(),)))
+_decoder = BoundedDecoder(GenericAlias(list, (_build_message_union(),)))
 
 
 def encode_messages(messages: list[Message]) -> bytes:

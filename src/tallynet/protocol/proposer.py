@@ -30,7 +30,7 @@ from tallynet.protocol.rebalance import plan_rebalance
 from tallynet.protocol.relay import Relay
 from tallynet.protocol.role_requests import RoleRequests
 from tallynet.protocol.router import Router, send_answer
-from tallynet.protocol.serialization import decode_value, encode_value
+from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.supervisor import Supervisor
 from tallynet.protocol.talliers import Tallier
 
@@ -151,6 +151,8 @@ class Proposer:
             return
         if message.is_accept != bool(leader.entries):
             return
+        if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
+            raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
         was_prepared = leader.is_prepared
         self._lacking_labels = message.lacking_labels
         leader.handle_reply(message.reply)

@@ -6,6 +6,7 @@ Any peer that is addressed forwards, and only the two ends retransmit.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -42,6 +43,8 @@ class Router:
         while self._radix**self._top_level < len(epoch.layout.cells):
             self._top_level += 1
         self._retries = Retries(context)
+        # By (level, cell): the forwarders that have delivered a directive, each with an expiry.
+        self._directive_senders: dict[tuple[int, int], dict[int, float]] = defaultdict(dict)
         # The last message of each cell, level and direction, with its expiry. It is forwarded again
         # if its recipient fails.
         self._messages: dict[tuple[object, ...], tuple[CellReport | ForwardedDirective, float]] = {}
@@ -57,19 +60,29 @@ class Router:
             return self._layout.iterate_proposers(self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))
 
-    def select_report_recipients(self, report: CellReport) -> Iterator[int]:
-        """Yield the first reachable candidate and, after each blocked one, the next."""
-        level, selected = len(report.route) + 1, set[int]()
-        while True:
-            others = (
-                p for p in self.iterate_candidates(level, report.cell_index) if p not in selected
-            )
-            if (peer := self._context.detector.select_peer(others)) is None:
-                return
-            yield peer
-            if peer not in report.blocked_proposers:
-                return
-            selected.add(peer)
+    def is_usual_route(self, route: Route, cell_index: int) -> bool:
+        """Return whether each peer of `route` after the first is its level's first candidate."""
+        levels = reversed(range(self._top_level - 1))
+        return route[1:] == tuple(next(self.iterate_candidates(n, cell_index)) for n in levels)
+
+    def record_directive(self, sender: int, level: int, cell_index: int) -> None:
+        """Report to `sender` too for a while: it reaches a proposer, and the usual peer may not."""
+        if level + 1 < self._top_level:
+            expiry = self._context.now + self._context.timing.demand_lease
+            self._directive_senders[level, cell_index][sender] = expiry
+
+    def select_report_recipients(self, report: CellReport) -> list[int]:
+        """Return the first reachable candidate and, after each blocked one, the next."""
+        context, level, selected = self._context, len(report.route), list[int]()
+        while not selected or selected[-1] in report.blocked_proposers:
+            candidates = self.iterate_candidates(level + 1, report.cell_index)
+            if (
+                peer := context.detector.select_peer(p for p in candidates if p not in selected)
+            ) is None:
+                break
+            selected.append(peer)
+        senders = self._directive_senders[level, report.cell_index].items()
+        return selected + [p for p, expiry in senders if context.now < expiry and p not in selected]
 
     def select_directive_recipient(self, cell_index: int, route: Route = ()) -> int | None:
         level = self._top_level - 1 - len(route)
@@ -93,6 +106,8 @@ class Router:
                 f"cell {message.cell_index} has no forwarder at level {len(route)}"
             )
         context.count_mark(Mark.CELL_MESSAGE_FORWARDED)
+        if isinstance(message, ForwardedDirective):
+            self.record_directive(sender, self._top_level - len(route), message.cell_index)
         key, message = (
             (type(message), message.cell_index, len(route)),
             replace(message, route=route),

@@ -8,6 +8,8 @@ from tallynet.consensus.peer_set import PeerSet
 
 T = TypeVar("T")
 
+MAX_DECODED_SET_BYTES = 48 * 2**20  # a page of decisions with the highest peer indices has 32 MiB
+
 
 class RemoteProtocolError(Exception):
     """A message has content that no correct peer sends. The driver closes its connection."""
@@ -24,8 +26,23 @@ def _decode_custom(_: type, value: object) -> PeerSet:
 encode_value = msgspec.msgpack.Encoder(enc_hook=_encode_custom).encode
 
 
-def build_decoder(value_type: Any) -> "msgspec.msgpack.Decoder[Any]":
-    return msgspec.msgpack.Decoder(value_type, dec_hook=_decode_custom)
+class BoundedDecoder:
+    """Limits the memory of a value's peer sets, of which 7 bytes can stand for 128 KiB."""
+
+    def __init__(self, value_type: Any) -> None:
+        self._decoder = msgspec.msgpack.Decoder(value_type, dec_hook=self._decode_set)
+        self._byte_count = 0
+
+    def decode(self, data: bytes) -> Any:
+        self._byte_count = 0
+        return self._decoder.decode(data)
+
+    def _decode_set(self, _: type, value: object) -> PeerSet:
+        peers = PeerSet.decode_compact(value)
+        self._byte_count += peers.byte_count
+        if self._byte_count > MAX_DECODED_SET_BYTES:
+            raise ValueError(f"the peer sets need more than {MAX_DECODED_SET_BYTES} bytes")
+        return peers
 
 
 def decode_value(data: bytes, value_type: type[T]) -> T:

@@ -70,7 +70,8 @@ class Supervisor:
 
     def handle_report(self, route: Route, report: CellReport) -> None:
         context, index = self._context, report.cell_index
-        if index >= len(self._cells) or not report.admitted <= self._cells[index].voters:
+        voters = report.admitted | PeerSet.from_indices(report.uplinks)
+        if index >= len(self._cells) or not voters <= self._cells[index].voters:
             raise RemoteProtocolError(f"the report does not fit cell {index}")
         previous, self._reports[index] = self._reports.get(index), report
         if previous is None or not previous.is_voting or previous.unreachable - report.unreachable:
@@ -187,7 +188,9 @@ class Supervisor:
                 directive = Directive(height, self._should_close, progress)
                 self._router.send_directive(recipient, cell.index, directive)
                 # The cell's voters may follow a backup, if they do not reach the first candidate.
-                if (route := self._routes.get(cell.index, (recipient,))) != (recipient,):
+                if (route := self._routes.get(cell.index)) and not (
+                    route[0] == recipient and self._router.is_usual_route(route, cell.index)
+                ):
                     send_answer(context, route, directive)
 
     def _describe_progress(self) -> Progress:

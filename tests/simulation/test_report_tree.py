@@ -1,0 +1,58 @@
+"""The forwarders between the cell leaders and the proposer."""
+
+from collections import defaultdict
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages import CellReport, Directive
+from tallynet.protocol.router import Router
+from tallynet.simulation.network import Cut
+from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
+
+PEER_COUNT = 48
+CELL_COUNT = 8
+TOP_LEVEL = 3
+
+
+@pytest.fixture
+def simulation():
+    return start_network(PEER_COUNT, holders_per_cell=PEER_COUNT // CELL_COUNT, merge_radix=2)
+
+
+def list_path(simulation, cell_index):
+    """Return the peers from a cell's leader to the proposer."""
+    router = Router(simulation.nodes[0].process.peer._context, simulation.chain.epoch)
+    return [next(router.iterate_candidates(level, cell_index)) for level in range(TOP_LEVEL + 1)]
+
+
+def test_each_level_has_at_most_radix_senders(simulation):
+    senders = defaultdict(set)
+
+    def record_frame(process, destination, frame):
+        for message in frame:
+            if isinstance(message, CellReport):
+                level = len(message.route) + 1
+                senders[level, message.cell_index // 2**level, destination].add(process.index)
+
+    simulation.hooks.on_send.append(record_frame)
+    assert len(run_round(simulation, range(PEER_COUNT)).counted) == PEER_COUNT
+    assert {level for level, _, _ in senders} == {1, 2, TOP_LEVEL}
+    assert max(map(len, senders.values())) == 2
+
+
+@pytest.mark.parametrize("cell_index", [0, 3, 6])
+@pytest.mark.parametrize("level", range(TOP_LEVEL))
+def test_cut_link_between_two_levels_does_not_stall_the_round(simulation, level, cell_index):
+    lower, upper = list_path(simulation, cell_index)[level : level + 2]
+    cut = Cut(PeerSet.from_indices([lower]), PeerSet.from_indices({upper} - {lower}))
+    simulation.network.cuts.append(cut)
+    assert len(run_round(simulation, range(PEER_COUNT)).counted) >= PEER_COUNT - 1
+
+
+def test_directive_arrives_once_on_the_usual_route(simulation):
+    submit_votes(simulation, [0])
+    simulation.scheduler.advance_time(60)  # the retransmissions have their longest interval now
+    message_counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay)
+    assert 0 < message_counts[Directive] <= CELL_COUNT
