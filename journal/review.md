@@ -49,3 +49,14 @@ takes 12 s or more. Directives no longer count, and the delay doubles with each 
 45 s. The first version of that fix failed 4 directed tests, because after a long delay the next ballot
 was already stale; the counter now jumps by the delay. That diagnosis was incomplete: slow-proposals.md
 has the cause and the regression tests.
+
+## Second reading of the protocol, at 064267c
+
+| bug | fix |
+| --- | --- |
+| One cut link between a forwarder and the proposer stalled the round for ever: its cells reported to a backup, and the others to the proposer. No seed had shown it, since the simulator heals all links among its quorum. | Reports also go to each forwarder that delivers a directive. |
+| A peer that lost its network while it waited pinged every candidate of a role, that is, the whole fleet: 8,800 messages a second at 40,000 peers. | A role has at most 128 fallback candidates. Sources of labels change every 2 minutes. |
+| Run lengths let a frame of 31 KB decode to 400 MiB of peer sets. | A limit for each frame. |
+| An uplink for an unregistered index made the registry depend on restarts. | The proposer and the acceptors refuse it. |
+| A promise with a malformed log stopped the proposer's process. | It closes the connection. |
+| With forwarders, each directive arrived twice. | The second copy is sent only on an unusual route. |

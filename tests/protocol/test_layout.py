@@ -97,7 +97,8 @@ def test_unreachable_peers_have_no_role_and_cells_stay_durable(seed):
     layout = build_layout(registry, absent, absent_at_rebalance)
 
     assert layout.has_enough_replacements()
-    assert sorted(layout.ranked) == sorted(set(layout.iterate_workers(0))) == peers
+    sources = {peer for now in range(0, 50_000, 120) for peer in layout.iterate_sources(0, now)}
+    assert sorted(layout.ranked) == sorted(sources) == peers
     inner_nodes = [node for node in range(len(peers)) if layout.get_child_nodes(node)]
     servers = {layout.ranked[node] for node in inner_nodes}
     servers |= {peer for offset in peers for peer in islice(layout.iterate_workers(offset), 4)}

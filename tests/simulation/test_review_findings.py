@@ -8,10 +8,12 @@ from msgspec import structs
 
 from tallynet.consensus.messages import Log, Reply
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol import layout
 from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages import RelayReply
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.talliers import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.protocol.timing import Timing
 from tallynet.protocol.voter import Vote
 from tallynet.simulation.network import Cut
@@ -185,3 +187,28 @@ def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
     message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True)
     with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
         process.peer.handle_message(0, message, process.clock.read_time())
+
+
+def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
+    monkeypatch.setattr(layout, "FALLBACK_CANDIDATE_COUNT", 4)
+    simulation = start_network(60, holders_per_cell=10)
+    voter, destinations = simulation.chain.epoch.layout.ranked[-1], set()
+    simulation.cut_off_peers([voter])
+    simulation.hooks.on_send.append(
+        lambda process, destination, _: process.index == voter and destinations.add(destination)
+    )
+    submit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(120)
+
+    assert 10 < len(destinations) < 35  # its cell, 6 proposers, and one gossip peer every 10 s
+
+
+def test_reading_many_tallies_keeps_few_in_memory():
+    simulation = start_network(5)
+    for _ in range(8):
+        run_round(simulation, range(5))
+    for round_number in [*range(1, 9), 1]:
+        read_tally(simulation, 0, round_number)
+
+    loaded_heights = simulation.nodes[0].process.peer._talliers._stores
+    assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt

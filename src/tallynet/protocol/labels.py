@@ -112,7 +112,7 @@ class LabelStore:
         context = self._context
         return Fetch(
             context,
-            lambda: self._history.epoch.layout.iterate_workers(context.index),
+            lambda: self._history.epoch.layout.iterate_sources(context.index, context.now),
             lambda: LabelsRequest(context.height, round_number, self.has_labels(round_number - 1)),
         )
 

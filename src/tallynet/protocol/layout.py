@@ -11,7 +11,7 @@ import bisect
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -31,6 +31,9 @@ HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connection
 PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
 # Strong peers that are tried for a lost relay before arbitrary holders, whose links are slower.
 RELAY_SUBSTITUTE_COUNT = 4
+# A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
+FALLBACK_CANDIDATE_COUNT = 64
+SOURCE_ROTATION_SECONDS = 120
 ROOT_NODE = -1
 
 
@@ -171,7 +174,7 @@ class Layout:
         return self.cells[self.partition.cell_indices.item(voter)]
 
     def iterate_workers(self, offset: int) -> Iterator[int]:
-        """Yield every peer that accepts connections, starting with worker number `offset`.
+        """Yield peers that accept connections, starting with worker number `offset`.
 
         Workers are counted from the weakest, since the strongest relay. Arbitrary holders follow
         early, so that the search stays short when all strong peers are lost.
@@ -179,7 +182,7 @@ class Layout:
         yield self._workers[-1 - offset % len(self._workers)]
         position = mix_integers(offset)
         yield self._workers[position % len(self._workers)]
-        yield from self._iterate_inbound_peers(position)
+        yield from self._iterate_fallbacks(position)
 
     def list_worker_offsets(self, peer: int, start: int, stop: int) -> range:
         """Return the offsets from `start` to `stop - 1` for which `peer` is the first worker."""
@@ -187,6 +190,10 @@ class Layout:
         if node is None or node >= worker_count:
             return range(0)
         return range(start + (-1 - node - start) % worker_count, stop, worker_count)
+
+    def iterate_sources(self, peer: int, now: float) -> Iterator[int]:
+        """Yield peers that `peer` can ask for what most peers have. Over time, it yields all."""
+        return self.iterate_workers(peer + int(now // SOURCE_ROTATION_SECONDS))
 
     def iterate_proposers(self, height: int) -> Iterator[int]:
         return self.iterate_workers(height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT)
@@ -236,13 +243,17 @@ class Layout:
             for step in range(1, RELAY_SUBSTITUTE_COUNT):
                 offset = step * self._relay_count // RELAY_SUBSTITUTE_COUNT
                 yield self.ranked[(node + offset) % self._relay_count]
-            yield from self._iterate_inbound_peers(mix_integers(node))
+            yield from self._iterate_fallbacks(mix_integers(node))
 
-    def _iterate_inbound_peers(self, offset: int) -> Iterator[int]:
-        """Yield the reachable holders from `offset` on, then the other peers."""
-        yield from rotate_items(self._ring, offset)
+    def _iterate_fallbacks(self, offset: int) -> Iterator[int]:
+        """Yield some reachable holders, then some other peers that accept connections."""
+        yield from itertools.islice(rotate_items(self._ring, offset), FALLBACK_CANDIDATE_COUNT)
+        yield from itertools.islice(rotate_items(self._others, offset), FALLBACK_CANDIDATE_COUNT)
+
+    @cached_property
+    def _others(self) -> list[int]:
         ring, is_inbound = set(self._ring), self.partition.is_inbound
-        yield from (peer for peer in self.ranked if is_inbound[peer] and peer not in ring)
+        return [peer for peer in self.ranked if is_inbound[peer] and peer not in ring]
 
 
 def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices:

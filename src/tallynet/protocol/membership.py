@@ -130,7 +130,8 @@ class MembershipAgent:
         context, epoch = self._context, self._history.epoch
         self._changes.registry = epoch.registry
         if epoch.registry.is_unused_index(context.index):
-            contact = context.detector.select_peer(epoch.layout.iterate_workers(context.index))
+            sources = epoch.layout.iterate_sources(context.index, context.now)
+            contact = context.detector.select_peer(sources)
             if contact is not None and self._retries.claim_send(None, contact):
                 context.send_message(contact, JoinRequest(context.height, context.certificate))
         elif self._changes:

@@ -1,8 +1,8 @@
 """One peer's whole protocol: events in, effects out.
 
 The driver reports events through the `handle_` methods, then calls `collect_effects`. Client
-requests are idempotent polls: the driver repeats one when `Effects.has_progress` is set, and at
-least once a second, which renews the demand for whatever the peer is fetching for it.
+requests are idempotent polls: the driver repeats one when `Effects.has_progress` is set, and well
+within `Timing.demand_lease`, which renews the demand for whatever the peer is fetching for it.
 """
 
 import contextlib

@@ -22,6 +22,9 @@ from tallynet.protocol.task_runner import TaskRunner
 from tallynet.protocol.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 
+# Without a limit, reading many tallies keeps each in memory for its whole lease.
+MAX_FINISHED_HEIGHT_COUNT = 3
+
 
 @dataclass(frozen=True)
 class Tallier:
@@ -44,6 +47,7 @@ class Talliers:
         context, history = self._context, self._history
         self._expiries[height] = context.now + context.timing.demand_lease
         if height not in self._stores:
+            self._unload_finished_heights()
             epoch = history.epoch if height == history.height else history.build_epoch(height)
             self._stores[height] = VoteStore(context, history, epoch)
         return self._stores[height]
@@ -92,6 +96,17 @@ class Talliers:
             if (tallier := self._talliers.get(height)) is not None:
                 tallier.runner.check_timeouts()
                 tallier.restorer.check_timeouts()
+
+    def _unload_finished_heights(self) -> None:
+        """Keep those that were used last. A later request computes the others again."""
+        heights = [
+            height
+            for height, tallier in self._talliers.items()
+            if height != self._history.height and tallier.runner.is_finished
+        ]
+        heights.sort(key=self._expiries.__getitem__)
+        for height in heights[:-MAX_FINISHED_HEIGHT_COUNT]:
+            self.unload_height(height)
 
 
 def _dispatch_to_tallier(tallier: Tallier, sender: int, message: TallyMessage) -> None:

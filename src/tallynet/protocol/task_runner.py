@@ -61,6 +61,11 @@ class TaskRunner:
             self._get_job(Task(0, cell.index, cell.holders.index(context.index)))
         store.on_change = self._resume_counting
 
+    @property
+    def is_finished(self) -> bool:
+        """Whether there are jobs, and each has its output."""
+        return bool(self._jobs) and all(job.output is not None for job in self._jobs.values())
+
     def get_output(self, task: Task) -> Output | None:
         job = self._jobs.get(task)
         return None if job is None else job.output
