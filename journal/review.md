@@ -59,4 +59,5 @@ has the cause and the regression tests.
 | Run lengths let a frame of 31 KB decode to 400 MiB of peer sets. | A limit for each frame. |
 | An uplink for an unregistered index made the registry depend on restarts. | The proposer and the acceptors refuse it. |
 | A promise with a malformed log stopped the proposer's process. | It closes the connection. |
+| The first `/metrics` request stopped a peer that had no free file descriptor. | It answers 503. |
 | With forwarders, each directive arrived twice. | The second copy is sent only on an unusual route. |

@@ -3,6 +3,7 @@
 import hashlib
 import io
 import re
+import resource
 import signal
 
 import msgspec
@@ -259,3 +260,19 @@ def test_disconnected_clients_leave_no_request_behind(prepare_network):
         client.sendall(long_poll * 3)
     run_round([peer], 1)
     wait_until(lambda: has_request_count(0))
+
+
+def test_metrics_without_a_free_file_descriptor_do_not_stop_the_peer(prepare_network):
+    _, [peer] = prepare_network(1)
+    peer.start()
+    peer.wait_for_state()
+    with peer.open_socket() as client:
+        client.sendall(format_request("HEAD", "/v1/status"))
+        client.recv(4_096)
+        limits = resource.prlimit(peer.process.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(peer.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+        client.sendall(format_request("GET", "/metrics"))
+        assert client.recv(4_096).startswith(b"HTTP/1.1 503")
+        resource.prlimit(peer.process.pid, resource.RLIMIT_NOFILE, limits)
+
+    assert peer.get_resource("/metrics").status == 200

@@ -11,7 +11,7 @@ from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.acceptors import FleetAcceptor
-from tallynet.protocol.ballots import Ballots
+from tallynet.protocol.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.context import Context
 from tallynet.protocol.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap, Decision, Final, Proposal
 from tallynet.protocol.marks import Mark
@@ -59,6 +59,7 @@ class Proposer:
         self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
         self._leader: Leader | None = None
         self._ballots = Ballots(context)
+        self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
         self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
@@ -141,6 +142,7 @@ class Proposer:
         self._broadcast_request(self._leader.prepare)
 
     def _broadcast_request(self, request: Request) -> None:
+        self._request_time = self._context.now
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
         suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
         self._relay.start_broadcast(request, suspicions, self._handle_reply)
@@ -160,8 +162,7 @@ class Proposer:
         self._is_blocked &= not leader.is_prepared
         if leader.commit_length:
             self._announce_decision(leader.entries[0])
-        elif leader.higher_ballot is not None and (message.is_complete or not message.is_accept):
-            # An Accept is costly to repeat, and can be chosen although some acceptors refuse it.
+        elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
             context.count_mark(Mark.PROPOSER_PREEMPTED)
             self._ballots.handle_preemption(leader.higher_ballot)
             self._abandon_ballot()
@@ -177,6 +178,11 @@ class Proposer:
             self._is_poll_complete = message.is_complete
             self._welcome_processes(leader.promised.members)
             context.schedule_check(context.now)
+
+    def _is_accept_in_progress(self, reply: RelayReply) -> bool:
+        """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
+        is_recent = self._context.now < self._request_time + MAX_BACKOFF_SECONDS
+        return reply.is_accept and not reply.is_complete and is_recent
 
     def _abandon_ballot(self) -> None:
         self._leader = None

@@ -81,7 +81,9 @@ _OPERATIONS = {
         body=MembershipRequest,
     ),
     ("get", "/v1/openapi.json"): _Operation("Get this description.", {200: dict}, {}),
-    ("get", "/metrics"): _Operation("Get Prometheus metrics.", {200: "text/plain"}, {}),
+    ("get", "/metrics"): _Operation(
+        "Get Prometheus metrics.", {200: "text/plain"}, {503: "unavailable"}
+    ),
 }
 _PARAMETER_SCHEMAS = {
     "round": {"type": "integer", "minimum": 1, "maximum": MAX_NUMBER},

@@ -183,9 +183,12 @@ class Routes:
 
     async def get_metrics(self, _: Request) -> Response:
         # Imported on first use, so that a peer that nobody scrapes starts sooner and is smaller.
-        from tallynet.runtime.api.metrics import render_metrics
+        try:
+            from tallynet.runtime.api.metrics import render_metrics
 
-        return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
+            return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
+        except OSError as error:  # the process has no free file descriptor
+            raise ApiError(503, "unavailable", f"cannot read the metrics: {error}") from error
 
     def _parse_vote(self, body: bytes) -> Vote:
         try:
