@@ -21,12 +21,14 @@ def measure_run(seed: int, probe_count: int, has_bridge: bool) -> tuple[float, f
     bridge = Bridge(learners[0].describe_architecture(), stripe_count=1) if has_bridge else None
     labels, vote_bytes, label_bytes = None, 0, 0
     for round_number in range(1, ROUND_COUNT + 1):
-        votes = np.stack([learner.predict_vote(probes) for learner in learners])
+        votes = np.stack([learner.predict_vote(probes) for learner in learners], dtype=np.int32)
         if bridge:
-            votes = np.hstack([votes, [bridge.create_vote(x, round_number) for x in learners]])
+            reference = None if labels is None else labels[len(probes) :]
+            values = [bridge.create_vote(x, round_number, reference) for x in learners]
+            votes = np.hstack([votes, values])
         codec = VectorCodec(votes.shape[1], bridge.class_count if bridge else 10, labels)
         labels = count_votes(votes, 0).compute_labels(len(probes))
-        vote_bytes += np.mean([len(codec.encode_labels(vote)) for vote in votes.astype(np.int32)])
+        vote_bytes += np.mean([len(codec.encode_slices(vote, 1)[0]) for vote in votes])
         label_bytes += len(codec.encode_labels(labels))
         for learner in learners:
             if bridge:

@@ -59,12 +59,14 @@ def test_stripes_of_consecutive_merges_cover_each_row_once():
 
 
 @pytest.mark.parametrize("budget_bytes", [500, 4000])
-def test_vote_has_the_most_changed_rows_that_fit_the_budget(budget_bytes):
+@pytest.mark.parametrize("has_previous_labels", [False, True])
+def test_vote_has_the_most_changed_rows_that_fit_the_budget(budget_bytes, has_previous_labels):
     random = np.random.default_rng(0)
+    previous = random.integers(-1, 15, 16_000, np.int32) if has_previous_labels else None
     learner = Matrix(random.normal(size=(1000, 16)), changes=1 + random.permutation(1000))
     bridge = create_bridge(learner, stripe_count=1, budget_bytes=budget_bytes)
-    vote = bridge.create_vote(learner, 1)
-    payload = VectorCodec(len(vote), bridge.class_count, None).encode_labels(vote)
+    vote = bridge.create_vote(learner, 2, previous)
+    (payload,) = VectorCodec(len(vote), bridge.class_count, previous).encode_slices(vote, 1)
     assert 0.9 * budget_bytes < len(payload) <= budget_bytes
     is_voted = (vote.reshape(1000, 16) != -1).all(axis=1)
     assert learner.changes[is_voted].min() > learner.changes[~is_voted].max()

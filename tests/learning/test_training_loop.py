@@ -46,7 +46,7 @@ class InMemoryPeer:
     def get_labels(self, round_number, timeout):
         if self.errors["get_labels"]:
             raise self.errors["get_labels"].pop(0)
-        return np.full(self.status.probe_count, round_number)
+        return np.full(self.status.probe_count, round_number, np.int32)
 
     def get_record(self, round_number):
         return RoundRecord(

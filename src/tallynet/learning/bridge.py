@@ -100,8 +100,13 @@ class Bridge(Struct, frozen=True):
         first_row = (merge_number - 1) % self.stripe_count
         return np.arange(first_row, self.architecture.row_count, self.stripe_count)
 
-    def create_vote(self, learner: Mergeable, round_number: int) -> Array:
-        """Return the values of as many of the stripe's most changed rows as fit the budget."""
+    def create_vote(
+        self, learner: Mergeable, round_number: int, previous_labels: Array | None = None
+    ) -> Array:
+        """Return the values of as many of the stripe's most changed rows as fit the budget.
+
+        The peer encodes a vote against `previous_labels`, so they determine its size.
+        """
         stripe = self.select_stripe(round_number)
         changes = learner.measure_row_changes()
         _check_shape("measure_row_changes", changes, (self.architecture.row_count,))
@@ -110,7 +115,7 @@ class Bridge(Struct, frozen=True):
         rows = learner.get_rows(stripe[slots])
         _check_shape("get_rows", rows, (len(slots), self.architecture.row_width))
         classes = self._quantize_rows(rows)
-        codec = VectorCodec(self.probe_count, self.class_count, None)
+        codec = VectorCodec(self.probe_count, self.class_count, previous_labels)
 
         def build_vote(row_count: int) -> Array:
             vote = np.full(self.probe_count, ABSTAIN, np.int32)
@@ -120,7 +125,7 @@ class Bridge(Struct, frozen=True):
         row_count = bisect.bisect_right(
             range(1, len(slots) + 1),
             self.budget_bytes,
-            key=lambda count: len(codec.encode_labels(build_vote(count))),
+            key=lambda count: len(codec.encode_slices(build_vote(count), 1)[0]),
         )
         return build_vote(row_count)
 

@@ -3,8 +3,8 @@
 import numpy as np
 
 from tallynet.learning.bridge import Architecture, Bridge
+from tallynet.learning.count_model import CountModel
 from tallynet.learning.embeddings import Embeddings
-from tallynet.learning.evidence import has_word_evidence
 from tallynet.learning.learner import Array, State
 from tallynet.learning.next_word import Examples, concatenate_examples
 from tallynet.learning.sparse_counts import (
@@ -36,6 +36,7 @@ class NeuralModel:
     """score(word) = count(last, word) + 2 exp(logit(word) - maximum logit).
 
     The counts are private. Only the embeddings, which give the logits, learn from other peers.
+    It votes as `CountModel` does, which gives better labels than its own predictions.
     """
 
     def __init__(
@@ -48,7 +49,7 @@ class NeuralModel:
     ) -> None:
         self._class_count = class_count
         self._examples = examples
-        self._votes_on_every_probe = votes_on_every_probe
+        self._voter = CountModel(class_count, examples, votes_on_every_probe=votes_on_every_probe)
         bigram_keys = append_words(examples.contexts[:, 1], examples.targets)
         self._bigrams = SparseCounts.from_keys(bigram_keys)
         self.embeddings = Embeddings(class_count)
@@ -56,12 +57,7 @@ class NeuralModel:
             self.embeddings.train_epoch(examples)
 
     def predict_vote(self, probes: Array) -> Array:
-        if self._votes_on_every_probe:
-            return self.predict_words(probes)
-        vote = np.full(len(probes), ABSTAIN, np.int32)
-        has_evidence = has_word_evidence(self._examples.contexts, probes, self._class_count)
-        vote[has_evidence] = self.predict_words(probes[has_evidence])
-        return vote
+        return self._voter.predict_vote(probes)
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         labelled = Examples(probes, labels).select_rows(labels != ABSTAIN)

@@ -135,8 +135,13 @@ class TrainingLoop:
             return vote
         if self._mergeable is None:
             return np.pad(vote, (0, bridge.probe_count), constant_values=ABSTAIN)
+        previous_labels = None
+        if round_number > 1:
+            labels = self._retry(lambda: self._exchange_vote(round_number - 1, vote=None))
+            previous_labels = labels[len(probes) :]
         with _wrap_learner_errors(self._learner, "get_rows", round_number):
-            return np.concatenate([vote, bridge.create_vote(self._mergeable, round_number)])
+            bridge_vote = bridge.create_vote(self._mergeable, round_number, previous_labels)
+        return np.concatenate([vote, bridge_vote])
 
     def _merge_rows(self, round_number: int, bridge_labels: Array) -> int:
         if self._task.bridge is None or self._mergeable is None:
