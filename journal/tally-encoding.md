@@ -31,23 +31,28 @@ the steady state. Wrong guesses: the row length, the rank and a zero gap are all
 
 ## Result
 
-`python benchmarks/codec.py HARNESS_DIRECTORY`: bytes for 350 rows.
+Bytes for 350 rows, first with ANS and then with the code that replaced it (codec.md).
+`python benchmarks/codec.py HARNESS_DIRECTORY` prints the current sizes.
 
 | voters | keyboard 1 | keyboard 5 | trained 1 | trained 5 | close 5 | random 5 |
 | --- | --- | --- | --- | --- | --- | --- |
-| 125 | 6,432 | 5,583 | 12,556 | 2,262 | 7,852 | 53,494 |
-| 1,000 | 23,975 | 21,382 | 31,435 | 7,351 | 38,902 | 290,698 |
+| 125, ANS | 6,432 | 5,583 | 12,556 | 2,262 | 7,852 | 53,494 |
+| 1,000, ANS | 23,975 | 21,382 | 31,435 | 7,351 | 38,902 | 290,698 |
+| 125 | 7,228 | 6,192 | 13,552 | 2,338 | 8,050 | 54,129 |
+| 1,000 | 25,884 | 23,409 | 34,375 | 7,584 | 39,686 | 296,389 |
 
-A tally of random votes takes 9.8 bits a vote, less than the votes themselves.
+A tally of random votes takes 9.9 bits a vote, less than the votes themselves. The new code spends
+at least a bit on each integer, so it lists only the counts above 1; with all counts, that tally was
+59,455 bytes. With 3, 5 and 9 sections, one tally of `keyboard` 5 was 6,384, 6,269 and 6,229 bytes.
 
-On `keyboard` 5, with the hardware of `codec.md`: counting 125 slices takes 0.47 ms, encoding or decoding
+On `keyboard` 5, with ANS and the hardware of `codec.md`: counting 125 slices takes 0.47 ms, encoding or decoding
 a cell's tally 0.57 ms, and merging 8 tallies 0.85 ms. On random votes: 0.9, 3.1 or 4.0, and 9.4 ms.
 
 ## Details
 
 - Abstentions are not sent. They are `voter_count` minus the row's counts, so the decoder checks that
   no row exceeds `voter_count`. It cannot detect a `voter_count` that is too high.
-- ANS can describe millions of entries in a few bytes. A payload has at least one byte per 32 entries,
-  so its length bounds the decoder's memory.
-- Up to 32 entries are varints, which avoids the histograms. A first version had no entry count, so a
+- An entry takes at least one bit, so a payload's length bounds the decoder's memory. ANS needed
+  padding for that.
+- Up to 32 entries are varints, which avoids the header. A first version had no entry count, so a
   truncated payload could have decoded as a different tally.
