@@ -118,3 +118,10 @@ requires that seed to pass without the patch.
 | `proposer_replaces_an_accepted_decision` | 23 | `catch_up`, `one_decision` |
 | `acceptor_breaks_its_promise` | 8 | `closed_set`, `one_closed_set`, `durability` |
 | `requests_are_never_repeated` | 69 | `liveness` |
+
+## A removal that held up a join
+
+Seeds 11187 and 17442 on 2c766c7 left a joining peer waiting in a healthy network. The operator had
+removed it too, in a batch that was refused because it would have left no quorum, and a pending removal
+blocks a join. The removal of an unregistered index now takes effect even if its batch is refused. Both
+seeds pass on that commit with this change alone.

@@ -162,3 +162,12 @@ def test_peer_never_suspects_itself():
 
     assert len(run_round(simulation, range(10)).counted) == 10
     assert not any(p.peer.marks[Mark.PEER_SUSPECTED] for p in simulation.list_processes())
+
+
+def test_refused_removal_does_not_hold_up_that_of_an_unregistered_peer():
+    simulation = start_network(3)
+    simulation.request_removal(simulation.nodes[0].process, [0, 1, 2, 3])
+    simulation.scheduler.advance_time(30)
+
+    registry = simulation.chain.epoch.registry
+    assert (registry.removed, list(registry.members)) == ({3}, [0, 1, 2])

@@ -81,7 +81,8 @@ class PendingChanges:
                 or not any(member.accepts_inbound for member in remaining)
             ):
                 self._context.count_mark(Mark.REMOVAL_REFUSED)
-                removals = []
+                # These cost no quorum, and would otherwise keep their peers from an answer.
+                removals = [item for item in removals if item.index not in self.registry.members]
         return tuple(joins), tuple(removals)
 
     def _is_removal_pending(self, index: int) -> bool:
