@@ -130,7 +130,8 @@ def test_batches_take_effect_during_a_round_whose_proposer_is_lost():
     simulation.scheduler.advance_time(1)
     simulation.stop_peers([get_status(simulation, 0).proposer])
     simulation.wait_for_catch_up(joiners, 2 * TIMEOUT_SECONDS)
-    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 119
+    assert len(voters := list_running_peers(simulation)) == 119
+    assert set(voters) <= run_round(simulation, voters).counted.keys()
 
     operator_process = simulation.nodes[119].process
     admit_votes(simulation, range(70, 80))
