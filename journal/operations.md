@@ -18,19 +18,12 @@ stopped dashboard. Only the escaping is an automated browser test.
 
 ## NAT
 
-`benchmarks/nat.py`, 100 peers. The figures are in `docs/operations.md`. The target was 300 peers, which
-has not been run.
+`benchmarks/nat.py`, first with 100 peers. The figures for 300 are in `docs/operations.md`, and changes of
+address in `address-changes.md`.
 
 - The first vote generator kept the labels constant, so phones received 0 KB a round and the other peers
   sent 105 KB instead of 255 KB. The common vector now changes in up to 5% of the probes each round.
 - Round 1 has no labels to code against: the 30 reachable peers send 811 KB each, and a phone 47 KB.
-- Wrong guess: a peer whose address changes mid-round would be late but counted. It missed that round and
-  the next in both runs, and was counted in the two after them in the run that went on. The likely cause:
-  the round closes 8 s after the peer falls silent, while the peer finds each dead connection only by using
-  it, and the transport keeps one for 15 s. Dialling again on a suspicion has not been tried.
-- With its local address as `host`, the peer never returned: no acknowledgement in 300 s. `0.0.0.0` works.
-- When the firewall forgot idle connections, three rounds took 23.9, 24.1 and 20.0 s with all 100 votes,
-  and a phone sent 44 to 54 KB instead of 17 KB. Keepalives might avoid that at a cost in battery; not tried.
 - One round of the run without NAT took 44 s, at a load average above 900. The others took 4 to 7 s.
 
 ## Sleeping phones
@@ -48,5 +41,11 @@ start and the median end keeps its length.
   descriptors. `tracemalloc` attributes 6 allocations and 510 bytes a round to `runtime/key_index.py`.
 - Wrong guess: an undecodable vote never causes an abort. With one of its holders lost it causes one,
   because a rebuilt vote must match its digest. The following rounds are not affected.
-- One enrolled peer removed another from 8 real peers with an unsigned `ChangeRequest`. That is outside the
-  fault model, and `docs/security.md` states it.
+
+## Roster
+
+60 spellings of one roster (separators, title rows, number formats and so on) gave no silent misread.
+`2.0000E+04` is refused with its row and value, on purpose: a spreadsheet shows port 11001 as `1.10E+04`.
+
+Following the docs found two faults. Two phones with the host `0.0.0.0` and the same API port were refused
+as duplicates, and `0.0.0.0` was accepted for a peer that others must dial.

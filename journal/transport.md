@@ -77,8 +77,27 @@ then answer one handshake with the old id and dial with the new one, and the oth
 live connection. A test with six peers, random delays and constant eviction showed false failures or
 lost frames on 3 of 4 seeds. With the id kept, it passes 100 of 100, with and without eviction.
 
-Replacing a dead connection reports no failure: the peer has just proved that it is alive, and the
-protocol retransmits what was lost.
+Replacing a dead connection leaves no suspicion: the peer has just proved that it is alive. See
+`address-changes.md`.
+
+## Assumptions
+
+Read against the source of noiseprotocol 0.3.1, whose comments quote the Noise specification, and of
+uvloop 0.24.0. The specification itself was not at hand.
+
+| assumption | finding |
+| --- | --- |
+| A Noise message has at most 65,535 bytes | `NoiseConnection.encrypt` limits the plaintext to that, which is 16 bytes too many, and handshake messages have no check. The transport has its own limits: 65,519 bytes of plaintext, and 4,096 for a handshake. |
+| A nonce is never reused | The cipher state counts, has one key for each direction, and raises at 2^64 − 1. Each frame is encrypted once, for one connection. A failed decryption closes it. |
+| A low-order public key is harmless | The exchange raises `ValueError`, which both sides turn into `WireError`. A test sends all-zero messages. |
+| The first message can be replayed, and the second has weak forward secrecy | They carry only link ids, an index or certificate, and a refusal. The responder sends no frame before the initiator's first record. |
+| `write` never blocks, and buffers without limit | The transport reads `get_write_buffer_size`, which includes libuv's queue. **Mismatch:** the limit was for each peer, 25 GiB for 400. There is now one for the sum. |
+| An exception in a callback stops the peer | **Mismatch** for the dial task, whose exception appeared only when the task was collected. `start_background_task` reports it at once. |
+| Cancelling a dial releases its socket | True in `connect_socket`. `create_connection` is never cancelled; `connection_made` completes the abort. |
+| `write` after `write_eof` raises | `is_closing` is set before, and every sender checks it. |
+| `abort` discards unsent data | Only in user space: the kernel still sends its buffer. The protocol tolerates late frames, so this stays. |
+| Nagle's algorithm is off | uvloop sets `TCP_NODELAY` on each TCP transport. |
+| The number of connections is bounded | **Mismatch:** a peer never closes the connection of a phone, and a phone kept 400. It now keeps 32. |
 
 ## Start-up
 

@@ -12,7 +12,8 @@ from tallynet.runtime.connection import Connection
 from tallynet.runtime.sockets import is_local_address
 
 # Consecutive retransmission timeouts. TCP adapts their length to the round-trip time.
-STALLED_TIMEOUT_COUNT = 2
+# Lossy links often reach 2; see journal/address-changes.md.
+STALLED_TIMEOUT_COUNT = 3
 # A connection with an acknowledgement this recent has survived whatever broke the stalled one.
 RECENT_ACKNOWLEDGEMENT_SECONDS = 1.0
 
