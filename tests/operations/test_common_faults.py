@@ -164,7 +164,8 @@ def test_one_lost_message_loses_no_vote(message_type):
 
     filter_frames(simulation, lose_first_message)
 
-    assert len(run_round(simulation, range(PEER_COUNT)).counted) == PEER_COUNT
+    for _ in range(2):  # phase 1 of the first round ran before the filter
+        assert len(run_round(simulation, range(PEER_COUNT)).counted) == PEER_COUNT
     assert lost_messages
     assert list_abort_reasons(simulation) == []
 
