@@ -27,6 +27,7 @@ Seed 1, static text, caps 1.5 and 2 unless stated, gap closed (global, own):
 
 ## Held-out seeds
 
+This section and the next use the earlier abstention rule and codec.
 1,000 phones, static text, tally in process, seeds 11 / 12 / 13:
 
 | rotation | gap, global | gap, own | last vote, KB | last labels, KB |
@@ -55,7 +56,21 @@ window keeps a label from a time with less text. Uploads are TCP payload, one ru
 under heavy unrelated load. On real text, full rotation of a pool of 165,203 probes raises global
 accuracy from 7.42 to 8.06 and own accuracy from 11.71 to 11.86.
 
+## The second wrong guess
+
+"No gain on growing text" holds only for small fleets. With 1,000 real peers, seed 11, growing text
+and the current abstention rule (`benchmarks/learning_fleet.py`, one run each):
+
+| rotation | gap, global | gap, own | mean upload in rounds 2 to 10, KB | core-s and MB: median phone; largest |
+| --- | --- | --- | --- | --- |
+| 0 | 82.2 | 79.2 | 49.9 | 0.056, 14.1; 0.074, 17.6 |
+| 10% | 85.6 | 84.0 | 54.7 | 0.074, 19.9; 0.092, 23.8 |
+| 100%, static text | 91.8 | 97.0 | 102.2 | |
+
+A likely cause is that 1,000 phones have enough text for a good label even in the early rounds.
+
 ## Decision
 
-Off by default. Phones keep typing, 100% exceeds the upload limit, and the 10% figure is from one
-cell: it excludes IP headers and the partial tallies of a 1,000-peer network, which was not run.
+Off by default. 100% exceeds the upload limit. 10% is well within it, but the count model then exceeds
+its 20 MB by round 10 and keeps growing, and a small fleet gains nothing. Not tried: storing labels as
+one 32-bit word per pool entry, or evicting the oldest, either of which could make 10% the default.
