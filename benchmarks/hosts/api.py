@@ -34,6 +34,7 @@ STATUS_FIELDS = (
     "last_final_round",
     "attempt",
     "proposer",
+    "cell",
     "cell_leader",
     "progress",
     "storage_error",

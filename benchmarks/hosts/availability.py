@@ -121,6 +121,8 @@ def check_full_disks(history: History) -> Violations:
             submit_time = history.submissions[vote.round, vote.peer][0].request_time
             if fault.begin_time < submit_time and vote.reply_time < fault.end_time:
                 yield "acknowledged_on_full_disk", vote.describe_request()
+        if fault.peer not in history.find_healthy_peers(("removal",), fault.end_time, math.inf):
+            continue  # a removed peer has nothing to write
         errors = [(s.reply_time, s.body["storage_error"]) for s in statuses if s.peer == fault.peer]
         if not any(error for time, error in errors if fault.begin_time < time < fault.end_time):
             yield "storage_error_missing", f"peer {fault.peer}"

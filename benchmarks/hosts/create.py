@@ -71,7 +71,6 @@ def initialize_network(
         writer.writeheader()
         writer.writerows(rows)
     task_options = build_task(workload).format_init_options().split()
-    task_options += ["--averaged-probes", workload.averaged_probe_count]
     run_tallynet(
         "cluster", "init", directory, "--roster", roster_path, *task_options, *init_options
     )

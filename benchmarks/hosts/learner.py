@@ -13,6 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from aiohttp import web
+from tallynet.learning.bridge import Architecture, Bridge
 
 from benchmarks.hosts.api import (
     NO_REPLY,
@@ -33,24 +34,60 @@ MAX_ROUND_COUNT = 10_000
 
 def build_task(workload: Workload) -> Task:
     """One probe rotates in each round, so the lowest probe is the round number."""
-    pool = np.arange(1, workload.probe_count + MAX_ROUND_COUNT)
-    return Task(pool, workload.class_count, workload.probe_count, rotation_count=1)
+    probe_count = workload.probe_count - workload.averaged_probe_count
+    pool = np.arange(1, probe_count + MAX_ROUND_COUNT)
+    bridge = build_bridge(workload) if workload.averaged_probe_count else None
+    return Task(pool, workload.class_count, probe_count, rotation_count=1, bridge=bridge)
+
+
+def build_bridge(workload: Workload) -> Bridge:
+    """Each averaged probe is one row, and its value is exactly its class minus `value_limit`."""
+    architecture = Architecture.from_initial_rows(
+        "test", np.zeros((workload.averaged_probe_count, 1))
+    )
+    value_bits = workload.averaged_value_bits
+    return Bridge(
+        architecture,
+        period=1,
+        stripe_count=1,
+        budget_bytes=10_000_000,
+        value_bits=value_bits,
+        value_limit=2 ** (value_bits - 1) - 1,
+    )
 
 
 class RecordingLearner:
-    """Its state is a hash chain of all labels that it has trained on, in order."""
+    """Its state is a hash chain of the labels and merged rows of all rounds, in order."""
 
     def __init__(self, workload: Workload, peer: int, record_training: Callable[..., None]) -> None:
+        self.task = build_task(workload)
         self._workload = workload
         self._peer = peer
         self._record_training = record_training
         self._chain = ""
+        self._voted_classes = np.full(workload.averaged_probe_count, -1)
+        self._merged_classes = np.full(workload.averaged_probe_count, -1)
 
     def predict_vote(self, probes: np.ndarray) -> np.ndarray:
-        return self._workload.generate_vote(int(probes.min()), self._peer, 0)
+        vote = self._workload.generate_vote(int(probes.min()), self._peer, 0)
+        self._voted_classes = vote[len(probes) :]
+        return vote[: len(probes)]
+
+    def describe_architecture(self) -> Architecture:
+        return self.task.bridge.architecture
+
+    def measure_row_changes(self) -> np.ndarray:
+        return (self._voted_classes >= 0).astype(float)
+
+    def get_rows(self, indices: np.ndarray) -> np.ndarray:
+        return self._voted_classes[indices, None] - self.task.bridge.value_limit
+
+    def set_rows(self, indices: np.ndarray, rows: np.ndarray) -> None:
+        self._merged_classes[indices] = rows[:, 0] + self.task.bridge.value_limit
 
     def distill_labels(self, probes: np.ndarray, labels: np.ndarray) -> None:
-        digest = compute_vector_digest(labels)
+        digest = compute_vector_digest(np.concatenate([labels, self._merged_classes]))
+        self._merged_classes.fill(-1)
         self._record_training(round=int(probes.min()), digest=digest, previous_chain=self._chain)
         self._chain = extend_chain(self._chain, digest)
 
@@ -74,11 +111,13 @@ async def forward_request(client: RecordingClient, request: web.Request) -> web.
     return web.Response(status=reply.status, body=reply.content)
 
 
-def run_training(learner: RecordingLearner, task: Task, url: str, checkpoint_path: Path) -> None:
+def run_training(learner: RecordingLearner, url: str, checkpoint_path: Path) -> None:
     loop = None
     while True:
         try:
-            loop = loop or TrainingLoop(learner, task, Client(url, "unused"), checkpoint_path)
+            loop = loop or TrainingLoop(
+                learner, learner.task, Client(url, "unused"), checkpoint_path
+            )
             loop.run_round()
         except (OSError, PeerUnreachableError) as error:  # a full disk; a peer that has not started
             print(f"retrying after {error!r}", flush=True)
@@ -100,7 +139,7 @@ async def run_learner(share_directory: Path, history_directory: Path, peer: int)
         url = f"http://127.0.0.1:{runner.addresses[0][1]}"
         learner = RecordingLearner(workload, peer, record_training)
         checkpoint_path = share_directory / f"checkpoint-{peer}.npz"
-        await asyncio.to_thread(run_training, learner, build_task(workload), url, checkpoint_path)
+        await asyncio.to_thread(run_training, learner, url, checkpoint_path)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from benchmarks.hosts.api import build_argument_parser
 from benchmarks.hosts.manifest import read_manifest
 from benchmarks.hosts.recorder import Recorder
 
-FAULT_KINDS = ("down", "cut_off", "disk_full", "clock_offset", "wipe")
+FAULT_KINDS = ("down", "paused", "cut_off", "disk_full", "clock_offset", "wipe")
 
 if __name__ == "__main__":
     parser = build_argument_parser(__doc__)

@@ -14,6 +14,7 @@ from benchmarks.hosts.supervisor import Supervisor
 # Disk losses are sequential, which keeps them within the bounds for safety. This share of the peers
 # in 100 rounds, plus the removals, stays below the 30% that a retained tally survives.
 DISK_LOSS_PERCENT = 15
+ABORT_SECONDS = 10  # above the time for which a cell must lack its majority before an abort
 
 
 def change_routing_rules(*commands: str) -> None:
@@ -44,6 +45,7 @@ class RandomFaults:
         weights = {
             self._kill_group: 12,
             self._kill_leader: 8,
+            self._kill_cell: 2,
             self._kill_all: 1,
             self._pause_group: 6,
             self._cut_off_host: 4,
@@ -69,10 +71,13 @@ class RandomFaults:
     async def _wait_for_duration(self) -> None:
         await asyncio.sleep(self._generator.uniform(1, 10))
 
-    async def _restart_peers(self, count: int, candidates: Sequence[int] = ()) -> None:
+    async def _restart_peers(
+        self, count: int, candidates: Sequence[int] = (), extra_seconds: float = 0
+    ) -> None:
         with self._reserve_peers(count, candidates) as peers:
             await self._processes.kill_peers(peers)
             await self._wait_for_duration()
+            await asyncio.sleep(extra_seconds)
             await self._processes.start_peers(peers)
 
     async def _kill_group(self) -> None:
@@ -80,6 +85,13 @@ class RandomFaults:
 
     async def _kill_all(self) -> None:
         await self._restart_peers(self._peer_count)
+
+    async def _kill_cell(self) -> None:
+        """Kill two thirds of one cell, for long enough that the other cells abort the attempt."""
+        clients = [self._supervisor.clients[peer] for peer in sorted(self._processes.peers)]
+        replies = await asyncio.gather(*(client.send_request("status") for client in clients))
+        peers = [c.peer for c, r in zip(clients, replies, strict=True) if r.body.get("cell") == 0]
+        await self._restart_peers(len(peers) * 2 // 3, peers, ABORT_SECONDS)
 
     async def _kill_leader(self) -> None:
         role = self._generator.choice(["proposer", "cell_leader"])

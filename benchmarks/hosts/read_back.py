@@ -49,7 +49,13 @@ async def read_back(
         rounds = range(1 + host_index, max(last_rounds) + 1, host_count)
         await asyncio.gather(*map(read_tally, rounds))
     directories = [get_peer_directory(share_directory, peer) for peer in running_peers]
-    command = [*TALLYNET_COMMAND, "audit", *directories, "--round", str(rounds[-1])]
+    command = [
+        *TALLYNET_COMMAND,
+        "audit",
+        *directories,
+        "--round",
+        str(max(rounds, default=max(last_rounds))),
+    ]
     if status := await (await asyncio.create_subprocess_exec(*command)).wait():
         await recorder.commit_event("exit", role="audit", peer=running_peers[0], status=status)
 

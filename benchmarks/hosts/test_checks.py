@@ -213,6 +213,8 @@ def test_tolerated_faults_pass() -> None:
         Fault("disk_full", 0, 1, 5),
         build_status(0, 2, 0, "disk is full"),
         build_status(0, 6, 0),
+        Fault("removal", 1, 0),
+        Fault("disk_full", 1, 1, 5),
         Fault("down", 0, 7, 9),
         build_error("labels", 1, 8, 0, "ClientConnectorError"),
         build_error("vote", 1, 11, 409, "already_voted", variant=1),

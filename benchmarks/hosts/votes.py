@@ -34,6 +34,10 @@ class Workload:
     def common_classes(self) -> np.ndarray:
         return self._draw_classes(np.random.default_rng([self.seed]), self.probe_count)
 
+    @property
+    def averaged_value_bits(self) -> int:
+        return min(16, self.class_count.bit_length() - 1)
+
     def generate_vote(self, round_number: int, peer: int, variant: int) -> np.ndarray:
         identifier = peer * VARIANT_COUNT + variant
         if not 0 <= variant < VARIANT_COUNT or identifier >= self.class_count:
@@ -50,7 +54,7 @@ class Workload:
         vote[contested] = (self.common_classes[contested] + offsets) % self.class_count
         averaged_draws = draws[self.probe_count - self.averaged_probe_count :]
         is_voted = averaged_draws < np.where(np.arange(len(averaged_draws)) % 10, 0.5, 0.02)
-        values = generator.integers(self.class_count, size=len(averaged_draws))
+        values = generator.integers(2**self.averaged_value_bits - 1, size=len(averaged_draws))
         vote[self.probe_count - self.averaged_probe_count :] = np.where(is_voted, values, -1)
         vote[0], vote[2] = identifier, -1
         return vote
