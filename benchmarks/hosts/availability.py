@@ -73,6 +73,12 @@ def check_progress(history: History, timeout_seconds: float) -> Violations:
             yield "round_stalled", f"round {round_number}: {healthy_seconds} s with a quorum"
 
 
+def check_delay_reasons(history: History) -> Violations:
+    for status in history.select_replies("status"):
+        if not status.body["progress"]["reason"]:
+            yield "delay_reason_missing", status.describe_request()
+
+
 def check_recovery(history: History) -> Violations:
     """Each running peer votes after the last fault, and serves every round in the read-back."""
     running_peers = history.find_healthy_peers(("down",), math.inf, math.inf)

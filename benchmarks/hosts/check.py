@@ -25,6 +25,7 @@ def find_violations(history: History, progress_timeout_seconds: float) -> dict[s
         safety.check_learners(history),
         availability.check_replies(history),
         availability.check_progress(history, progress_timeout_seconds),
+        availability.check_delay_reasons(history),
         availability.check_recovery(history),
         availability.check_membership_changes(history),
         availability.check_exits(history),

@@ -13,7 +13,6 @@ from pathlib import Path
 
 import numpy as np
 from aiohttp import web
-from tallynet.learning.bridge import Architecture, Bridge
 
 from benchmarks.hosts.api import (
     NO_REPLY,
@@ -28,6 +27,7 @@ from benchmarks.hosts.recorder import Recorder
 from benchmarks.hosts.votes import VARIANT_COUNT, Workload, compute_vector_digest, extend_chain
 from tallynet.client import Client, PeerUnreachableError
 from tallynet.learning import Task, TrainingLoop
+from tallynet.learning.bridge import Architecture, Bridge
 
 MAX_ROUND_COUNT = 10_000
 

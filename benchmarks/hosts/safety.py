@@ -109,7 +109,7 @@ def check_order(history: History) -> Violations:
 
 
 def check_finality(history: History) -> Violations:
-    """Compare each reply with those that the same process gave before the request was sent."""
+    """A process knows the rounds that it has served and, once ready, those final at its start."""
     start_times = defaultdict(list)
     for fault in history.faults:
         if fault.kind == "down":
@@ -124,8 +124,13 @@ def check_finality(history: History) -> Violations:
         if start_count != bisect(start_times[exchange.peer], exchange.reply_time):
             continue  # either of two processes may have replied
         process = exchange.peer, start_count
-        if _get_non_final_round(exchange) <= served_rounds[process]:
+        non_final_round = _get_non_final_round(exchange)
+        if non_final_round <= served_rounds[process]:
             yield "finality_revoked", exchange.describe_request()
+        if start_count and exchange.body.get("state") != "catching_up":
+            start_time = start_times[exchange.peer][start_count - 1] - CLOCK_TOLERANCE_SECONDS
+            if history.final_times.get(non_final_round, math.inf) < start_time:
+                yield "stale_after_restart", exchange.describe_request()
         heapq.heappush(pending_replies, (exchange.reply_time, process, exchange.get_final_round()))
 
 

@@ -1,7 +1,7 @@
 """Run the peers of one host with their clients, learners, joins and removals, until Ctrl-C.
 
-SIGUSR1 ends the load, and leaves the peers running. It keeps no state,
-so after a power loss it can be started again with the same arguments.
+SIGUSR1 ends the load, and leaves the peers running. The program keeps no state, so after a power
+loss it can be started again with the same arguments.
 """
 
 import argparse

@@ -47,8 +47,11 @@ def build_vote(peer: int, round_number: int, time: float, variant: int = 0) -> E
     return build_exchange(peer, "vote", round_number, time, body, variant=variant, digest=digest)
 
 
-def build_status(peer: int, time: float, last_round: int, error: str | None = None) -> Exchange:
-    body = {"last_final_round": last_round, "storage_error": error}
+def build_status(
+    peer: int, time: float, last_round: int, error: str | None = None, **fields
+) -> Exchange:
+    body = {"state": "ready", "last_final_round": last_round, "storage_error": error}
+    body |= {"progress": {"reason": "no votes yet"}, **fields}
     return build_exchange(peer, "status", 0, time, body)
 
 
@@ -175,6 +178,8 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
     ("finality_revoked", add_events(build_status(0, 26, last_round=1))),
     ("finality_revoked", add_events(build_exchange(0, "record", 2, 26, {"state": "sealed"}))),
     ("finality_revoked", add_events(build_error("vote", 2, 16, 409, "round_not_open", variant=1))),
+    ("stale_after_restart", add_events(Fault("down", 0, 16, 17), build_status(0, 18, 0))),
+    ("delay_reason_missing", add_events(build_status(0, 2, 0, progress={"reason": ""}))),
     ("rounds_overlap", add_events(build_vote(0, 2, 5))),
     ("below_quorum", build_history(participants=range(2))),
     ("final_without_quorum_online", add_events(*(Fault("down", p, 9, 16) for p in range(3)))),
@@ -251,8 +256,8 @@ def test_mean_is_rounded_half_to_even() -> None:
     assert compute_labels(count_votes(votes, 5, 10), 4).tolist() == [1, 2, 2, 6, -1]
 
 
-def test_restarted_peer_may_report_an_earlier_round() -> None:
-    history = add_events(Fault("down", 0, 16, 17), build_status(0, 18, last_round=0))
+def test_peer_that_is_catching_up_may_report_an_earlier_round() -> None:
+    history = add_events(Fault("down", 0, 16, 17), build_status(0, 18, 0, state="catching_up"))
     assert find_rules(history) == set()
 
 
