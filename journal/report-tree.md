@@ -15,8 +15,19 @@ proposer had 427 in all (simulated), against a limit of 400. Fan-in must not gro
 | **Forwarders that merge nothing** | One more hop above 32 cells. The proposer's logic is unchanged, and so is every network of up to about 4,000 peers. |
 
 A forwarder does not retransmit on a timer: a deposed leader's last report would then keep a backup
-proposer leading for the length of the lease. It only repeats a message when its recipient changes.
-Answers follow the recorded route back, so they need no state.
+proposer leading for the length of the lease. Answers follow the recorded route back, so they need no
+state.
+
+## What failed
+
+| version | failure |
+| --- | --- |
+| Each level sends a report past every blocked proposer | Copies multiply by level. With no quorum, seeds 12759, 13284 and 14553 sent over 10,000 messages a simulated second, or never ended. |
+| Reports also go to each forwarder that has delivered a directive (the first fix of a stall; see review.md) | More of the same. 16 peers sent 52,000 reports in 30 s, and dropping equal copies did not end those seeds either. |
+| **One path for each message** | Only the leader sends copies, to at most two backups. A directive is answered on its own route, which also cures the stall. A forwarder never sends one message twice to a peer. |
+
+The limit of two backups matters without forwarders too. In a fleet just below its quorum, some cell
+sees 60% by chance, and would have woken one proposer after another, each polling every peer.
 
 The radix is `merge_radix`, which the simulator mostly sets to 2 or 3, so small seeds have several
 levels. Reports of lost votes and membership changes still go straight to the proposer.

@@ -54,7 +54,7 @@ has the cause and the regression tests.
 
 | bug | fix |
 | --- | --- |
-| One cut link between a forwarder and the proposer stalled the round for ever: its cells reported to a backup, and the others to the proposer. No seed had shown it, since the simulator heals all links among its quorum. | Reports also go to each forwarder that delivers a directive. |
+| One cut link between a forwarder and the proposer stalled the round for ever: its cells reported to a backup, and the others to the proposer. No seed had shown it, since the simulator heals all links among its quorum. | A leader answers a directive on its route (report-tree.md). |
 | A peer that lost its network while it waited pinged every candidate of a role, that is, the whole fleet: 8,800 messages a second at 40,000 peers. | A role has at most 128 fallback candidates. Sources of labels change every 2 minutes. |
 | Run lengths let a frame of 31 KB decode to 400 MiB of peer sets. | A limit for each frame. |
 | An uplink for an unregistered index made the registry depend on restarts. | The proposer and the acceptors refuse it. |

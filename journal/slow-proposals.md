@@ -35,3 +35,17 @@ Seed 3536 on a6f7f63 stalled with a quorum of 100%. The simulator had reported a
 from a peer to itself, and nothing ever cleared that suspicion. The proposer then passed it down the
 tree with every ballot. The detector now ignores its own index, and a blocked proposer sends no
 suspicions, so that no wrong one can block every ballot.
+
+## Copies that queue faster than they drain
+
+`split_at_quorum` at 5 peers, seed 3, passed, but its round 2 took 160 s from the last vote, and a thin
+peer sent 4.9 MB. It was the only holder of two votes, and a fragment took it 3 s. Each requester
+repeated its request after 2, 4 and 8 s, and each repeat got a full answer.
+
+| option | result |
+| --- | --- |
+| A longer delay for each kind of bulk answer | Seven places, each needing a guess of the link's rate. Not built. |
+| Pause background repair during a round | It caused two thirds of the bytes here, but real rounds are open all day. Not built. |
+| **The transport drops a large frame while an equal one is unacknowledged** | One place, and no guess: the kernel knows. Round 2 took 51 to 73 s (six runs), and round 3 took 10 to 16 s, not 89. |
+
+The rest is an abort and the carry-over of 94 KB votes over the thin link.

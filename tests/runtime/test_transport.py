@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
+from tallynet.protocol.messages import LARGE_FRAME_BYTES
 from tallynet.runtime.framing import MAX_CHUNK_BYTES, MAX_FRAME_BYTES
 from tests.runtime.support import (
     Proxy,
@@ -218,7 +219,7 @@ async def test_send_queue_and_frame_size_are_bounded():
     assert first.failures == [1]
     await exchange_frame(first, second)
     for _ in range(5):
-        first.transport.send_frame(1, bytes(24 * 2**20))
+        first.transport.send_frame(1, os.urandom(24 * 2**20))
     assert first.failures == [1, 1]
 
 
@@ -233,7 +234,7 @@ async def test_sum_of_send_queues_is_bounded_at_the_cost_of_the_longest():
     await wait_until(lambda: receivers[1].frames and receivers[3].frames)
 
     for frame_count in range(1, 5):  # bytes that were sent do not count
-        sender.transport.send_frame(2, bytes(60_000))
+        sender.transport.send_frame(2, os.urandom(60_000))
         await wait_until(lambda count=frame_count: len(receivers[2].frames) == count)
     assert sender.failures == [2]
 
@@ -247,3 +248,19 @@ async def test_port_in_use_is_named():
         pytest.raises(OperatorError, match=f"127.0.0.1:{port}.*in use"),
     ):
         await start_endpoint(network, 0)
+
+
+@run_async
+async def test_large_frame_is_dropped_only_while_its_copy_is_in_transit():
+    first, second = await start_pair()
+    await exchange_frame(first, second)
+    second.frames.clear()
+    blocker, large, small = bytes(32 * 2**20), os.urandom(2 * LARGE_FRAME_BYTES), b"small"
+    for frame in (blocker, large, small, large, small):
+        first.transport.send_frame(1, frame)
+    await wait_until(lambda: second.frames.count((0, small)) == 2)
+    assert second.frames[1:] == [(0, large), (0, small), (0, small)]
+
+    await exchange_frame(second, first)  # carries the TCP acknowledgement
+    first.transport.send_frame(1, large)
+    await wait_until(lambda: second.frames.count((0, large)) == 2)

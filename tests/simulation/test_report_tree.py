@@ -55,4 +55,14 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     simulation.scheduler.advance_time(60)  # the retransmissions have their longest interval now
     message_counts = count_sent_messages(simulation)
     simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay)
-    assert 0 < message_counts[Directive] <= CELL_COUNT
+    assert 0 < message_counts[Directive] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
+
+
+def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
+    simulation = start_network(16, holders_per_cell=1, merge_radix=2)
+    simulation.stop_peers(range(7))
+    submit_votes(simulation, range(7, 16))
+    simulation.scheduler.advance_time(60)
+    message_counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(30)
+    assert 0 < message_counts[CellReport] < 3_000

@@ -72,10 +72,9 @@ class Attempt:
             messages.CellAppend: self.holder.handle_append,
             messages.CellReply: self.cell_leader.handle_log_reply,
             messages.CellClosed: self.holder.handle_closed,
-            messages.CellReport: self._handle_cell_report,
-            messages.ForwardedDirective: router.handle_message,
+            messages.CellReport: self._route_message,
             messages.CellUnreachable: self._proposer.supervisor.handle_unreachable_cell,
-            messages.Directive: self.cell_leader.handle_directive,
+            messages.Directive: self._route_message,
             messages.ProposerBlocked: self.cell_leader.handle_blocked_proposer,
             messages.ProgressReport: self._handle_progress_report,
             messages.VoteLost: self._proposer.supervisor.handle_lost_vote,
@@ -154,11 +153,15 @@ class Attempt:
         self._uploader.handle_upload_request(sender, request)
         self.cell_leader.handle_upload_request(sender, request)
 
-    def _handle_cell_report(self, sender: int, report: messages.CellReport) -> None:
-        if self._router.is_complete(route := (sender, *report.route)):
-            self._proposer.handle_report(route, report)
+    def _route_message(
+        self, sender: int, message: messages.CellReport | messages.Directive
+    ) -> None:
+        if not self._router.is_complete(route := (sender, *message.route)):
+            self._router.forward_message(route, message)
+        elif isinstance(message, messages.CellReport):
+            self._proposer.handle_report(route, message)
         else:
-            self._router.handle_message(sender, report)
+            self.cell_leader.handle_directive(route, message)
 
     def _handle_progress_report(self, sender: int, report: messages.ProgressReport) -> None:
         self.progress_report = report

@@ -6,7 +6,9 @@ first candidate at warm-up, and lasts while no earlier candidate is reachable.
 
 import math
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.acceptors import DurableAcceptor
 from tallynet.protocol.carry import CarryTracker
 from tallynet.protocol.cell_log import Admissions, CellEntry, compute_coverage
@@ -27,14 +29,18 @@ from tallynet.protocol.messages import (
     ProgressReport,
     ProposerBlocked,
     Receipts,
+    Route,
     UploadRequest,
     Welcome,
 )
 from tallynet.protocol.registry import compute_share
 from tallynet.protocol.role_requests import RoleRequests
-from tallynet.protocol.router import Router
+from tallynet.protocol.router import Router, send_answer
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.vote_store import VoteStore
+
+# If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
+MAX_BACKUP_PROPOSER_COUNT = 2
 
 
 class CellLeader:
@@ -114,16 +120,17 @@ class CellLeader:
         expiry = self._context.now + 1.5 * self._context.timing.max_retry_delay
         self._blocked_proposers[message.proposer] = expiry
 
-    def handle_directive(self, sender: int, directive: Directive) -> None:
+    def handle_directive(self, route: Route, directive: Directive) -> None:
         if directive.should_close and not self._should_close:
             self._should_close = True
             self._carry.repeat_old_searches()
-        self._last_report = None  # the sender may be a new proposer
-        self._router.record_directive(sender, 0, self._cell.index)
         # A directive may only answer this peer's report, which must not keep a backup leading.
         if not self._is_leading:
+            self._last_report = None
             self._take_role(is_voting=True)
         self._is_voting = True
+        if self._is_leading:  # this peer's own reports may go to another proposer
+            send_answer(self._context, route, replace(self._build_report(), is_answer=True))
         self._propose_entry()
         report = ProgressReport(self._epoch.height, self._should_close, directive.progress)
         if self._is_leading and report != self._last_progress:
@@ -200,12 +207,23 @@ class CellLeader:
             self._context.send_message(voter, Admission(self._epoch.height, vote_id))
 
     def _send_report(self) -> None:
+        """Report to the proposer and, past each blocked one, to a backup."""
+        report = self._build_report()
+        is_changed, self._last_report = report != self._last_report, report
+        blocked = self._list_blocked_proposers(report.unreachable)
+        for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
+            report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
+            recipient = self._router.select_recipient(report)
+            if recipient is not None and (self._retries.claim_send(rank, recipient) or is_changed):
+                self._context.send_message(recipient, report)
+
+    def _build_report(self) -> CellReport:
         context, height = self._context, self._epoch.height
         admissions, is_closed = self._get_committed()
         admitted = PeerSet.from_indices(admissions)
         unreachable = self._cell.voters & context.detector.suspected
         is_missing_vote = not self._cell.voters <= admitted | unreachable
-        report = CellReport(
+        return CellReport(
             height,
             self._cell.index,
             self._is_voting,
@@ -216,18 +234,12 @@ class CellLeader:
             coverage=compute_coverage(admissions) if is_closed else None,
             nonces={peer: nonce for peer, (nonce, _) in self._hellos.items()},
             uplinks=dict(self._uplinks),
-            blocked_proposers=self._find_blocked_proposers(unreachable),
         )
-        is_changed, self._last_report = report != self._last_report, report
-        for rank, recipient in enumerate(self._router.select_report_recipients(report)):
-            if self._retries.claim_send(rank, recipient) or is_changed:
-                context.send_message(recipient, report)
 
-    def _find_blocked_proposers(self, unreachable: PeerSet) -> PeerSet:
-        """Return the proposers that find no quorum, if this peer sees one in its cell."""
+    def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
+        """Return the proposers that find no quorum, oldest first, if this cell sees one."""
         context, voter_count = self._context, len(self._cell.voters)
-        quorum = compute_share(voter_count, context.settings.quorum_percent)
-        if voter_count - len(unreachable) < quorum:
-            return NO_PEERS
         expiries = self._blocked_proposers.items()
-        return PeerSet.from_indices(peer for peer, expiry in expiries if context.now < expiry)
+        self._blocked_proposers = {peer: time for peer, time in expiries if context.now < time}
+        quorum = compute_share(voter_count, context.settings.quorum_percent)
+        return list(self._blocked_proposers) if voter_count - len(unreachable) >= quorum else []

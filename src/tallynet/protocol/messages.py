@@ -21,6 +21,7 @@ from tallynet.protocol.serialization import BoundedDecoder, encode_value
 from tallynet.protocol.task_graph import Edge
 
 WIRE_VERSION = 1
+LARGE_FRAME_BYTES = 3_000
 
 Nonces = dict[PeerIndex, Natural]  # by peer
 # The peers that a message between a cell leader and the proposer has passed, the latest first.
@@ -212,13 +213,16 @@ class CellReport(AttemptMessage, tag=23):
     coverage: Natural | None  # of the closed set, once there is one
     nonces: Nonces
     uplinks: Uplinks
-    blocked_proposers: PeerSet = NO_PEERS  # they find no quorum, although this cell sees one
+    skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although this cell sees one
+    is_answer: bool = False  # to a `Directive`; it does not ask its receiver to propose
     route: Route = ()  # without the sender
 
 
 class Directive(AttemptMessage, tag=24):
+    cell_index: Natural
     should_close: bool
     progress: Progress
+    route: Route = ()  # without the sender
 
 
 class ProgressReport(AttemptMessage, tag=25):
@@ -242,21 +246,15 @@ class ProposerBlocked(AttemptMessage, tag=33):
 
 
 class CellUnreachable(AttemptMessage, tag=35):
-    """The answer to a `ForwardedDirective` for a cell of which no voter is reachable."""
+    """The answer to a `Directive` for a cell of which no voter is reachable."""
 
     cell_index: Natural
 
 
-class ForwardedDirective(AttemptMessage, tag=36):
-    cell_index: Natural
-    route: Route  # without the sender
-    directive: Directive
+Answer = CellReport | Directive | Welcome | ProposerBlocked | CellUnreachable
 
 
-Answer = Directive | Welcome | ProposerBlocked | CellUnreachable
-
-
-class ForwardedAnswer(Message, tag=37):
+class ForwardedAnswer(Message, tag=36):
     route: Annotated[Route, Meta(min_length=1)]  # still to be passed
     answer: Answer
 
@@ -370,7 +368,15 @@ def split_frames(messages: list[Message]) -> list[list[Message]]:
 
 
 def encode_frames(messages: list[Message]) -> list[bytes]:
-    return [encode_messages(frame) for frame in split_frames(messages)]
+    return [data for frame in split_frames(messages) for data in _encode_in_parts(frame)]
+
+
+def _encode_in_parts(messages: list[Message]) -> list[bytes]:
+    """Give each large message its own frame, so that the transport can recognize a repeat."""
+    data, middle = encode_messages(messages), len(messages) // 2
+    if len(data) <= 4 * LARGE_FRAME_BYTES or not middle:
+        return [data]
+    return _encode_in_parts(messages[:middle]) + _encode_in_parts(messages[middle:])
 
 
 def decode_messages(data: bytes) -> list[Message]:

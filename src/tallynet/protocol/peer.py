@@ -37,7 +37,7 @@ from tallynet.protocol.membership import MembershipAgent
 from tallynet.protocol.records import build_current_record, build_final_record
 from tallynet.protocol.registry import Registry
 from tallynet.protocol.repair import Repair
-from tallynet.protocol.router import send_answer
+from tallynet.protocol.router import forward_answer
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.talliers import Talliers
 from tallynet.protocol.timing import Timing
@@ -83,7 +83,9 @@ class Peer:
             messages.LabelsRequest: self._labels.handle_request,
             messages.LabelsReply: self._labels.handle_reply,
             messages.Welcome: self._handle_welcome,
-            messages.ForwardedAnswer: lambda _, item: send_answer(context, item.route, item.answer),
+            messages.ForwardedAnswer: lambda _, item: forward_answer(
+                context, item.route, item.answer
+            ),
             messages.Probe: self._meter.handle_probe,
             messages.ProbeReply: self._meter.handle_reply,
             messages.JoinRequest: self._handle_join_request,

@@ -90,9 +90,10 @@ class Proposer:
         for process in report.nonces.items():
             if process[0] not in known and process not in self._polled:
                 self._unpolled[process] = route
-        if self._is_blocked:
-            send_answer(context, route, ProposerBlocked(self._epoch.height, context.index))
-        self._take_role()
+        if not report.is_answer:
+            self._take_role()
+            if self._is_blocked:
+                send_answer(context, route, ProposerBlocked(self._epoch.height, context.index))
         if report.is_voting and not report.is_waiting:
             context.schedule_check(context.now)
 

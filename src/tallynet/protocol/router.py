@@ -2,16 +2,16 @@
 
 With up to `merge_radix` cells, cell leaders and the proposer talk directly. With more, a tree of
 *forwarders* lies between them. Level 0 are the cell leaders, and the top level is the proposer.
-Any peer that is addressed forwards, and only the two ends retransmit.
+Any peer that is addressed forwards, to one peer of the next level. Only the two ends retransmit.
+An answer returns on the route of its message, so one working direction connects the two ends.
 """
 
-import math
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tallynet.protocol.context import Context, Retries
+from tallynet.protocol.context import Context
 from tallynet.protocol.history import Epoch
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import (
@@ -20,7 +20,7 @@ from tallynet.protocol.messages import (
     CellUnreachable,
     Directive,
     ForwardedAnswer,
-    ForwardedDirective,
+    ProposerBlocked,
     Route,
 )
 from tallynet.protocol.partition import mix_integers
@@ -29,8 +29,23 @@ from tallynet.protocol.serialization import RemoteProtocolError
 
 def send_answer(context: Context, route: Route, answer: Answer) -> None:
     """Send `answer` back to the peer at which the message with this `route` started."""
+    if isinstance(answer, CellReport | Directive):
+        path = (context.index, *route)
+        answer = replace(answer, route=path[:-2][::-1])  # without its last sender and its receiver
+    forward_answer(context, route, answer)
+
+
+def forward_answer(context: Context, route: Route, answer: Answer) -> None:
     message = ForwardedAnswer(context.height, route[1:], answer) if route[1:] else answer
     context.send_message(route[0], message)
+
+
+class _Delivery(NamedTuple):
+    """A message that is forwarded again if a recipient fails, but never twice to one peer."""
+
+    message: CellReport | Directive
+    expiry: float
+    recipients: set[int]
 
 
 class Router:
@@ -42,16 +57,16 @@ class Router:
         self._top_level = 1
         while self._radix**self._top_level < len(epoch.layout.cells):
             self._top_level += 1
-        self._retries = Retries(context)
-        # By (level, cell): the forwarders that have delivered a directive, each with an expiry.
-        self._directive_senders: dict[tuple[int, int], dict[int, float]] = defaultdict(dict)
-        # The last message of each cell, level and direction, with its expiry. It is forwarded again
-        # if its recipient fails.
-        self._messages: dict[tuple[object, ...], tuple[CellReport | ForwardedDirective, float]] = {}
+        self._deliveries: dict[Hashable, _Delivery] = {}  # the last of each kind and origin
 
     def is_complete(self, route: Route) -> bool:
         """Return whether a message that has passed `route` is at the other end of the tree."""
         return len(route) >= self._top_level
+
+    def is_usual_route(self, route: Route, cell_index: int) -> bool:
+        """Return whether each peer of `route` after the first is its level's first candidate."""
+        levels = reversed(range(self._top_level - 1))
+        return route[1:] == tuple(next(self.iterate_candidates(n, cell_index)) for n in levels)
 
     def iterate_candidates(self, level: int, cell_index: int) -> Iterator[int]:
         if level == 0:
@@ -60,81 +75,43 @@ class Router:
             return self._layout.iterate_proposers(self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))
 
-    def is_usual_route(self, route: Route, cell_index: int) -> bool:
-        """Return whether each peer of `route` after the first is its level's first candidate."""
-        levels = reversed(range(self._top_level - 1))
-        return route[1:] == tuple(next(self.iterate_candidates(n, cell_index)) for n in levels)
+    def select_recipient(self, message: CellReport | Directive) -> int | None:
+        detector, hop_count = self._context.detector, len(message.route) + 1
+        if isinstance(message, Directive):
+            level = self._top_level - hop_count
+            return detector.select_peer(self.iterate_candidates(level, message.cell_index))
+        candidates = self.iterate_candidates(hop_count, message.cell_index)
+        return detector.select_peer(peer for peer in candidates if peer not in message.skipped)
 
-    def record_directive(self, sender: int, level: int, cell_index: int) -> None:
-        """Report to `sender` too for a while: it reaches a proposer, and the usual peer may not."""
-        if level + 1 < self._top_level:
-            expiry = self._context.now + self._context.timing.demand_lease
-            self._directive_senders[level, cell_index][sender] = expiry
-
-    def select_report_recipients(self, report: CellReport) -> list[int]:
-        """Return the first reachable candidate and, after each blocked one, the next."""
-        context, level, selected = self._context, len(report.route), list[int]()
-        while not selected or selected[-1] in report.blocked_proposers:
-            candidates = self.iterate_candidates(level + 1, report.cell_index)
-            if (
-                peer := context.detector.select_peer(p for p in candidates if p not in selected)
-            ) is None:
-                break
-            selected.append(peer)
-        senders = self._directive_senders[level, report.cell_index].items()
-        return selected + [p for p, expiry in senders if context.now < expiry and p not in selected]
-
-    def select_directive_recipient(self, cell_index: int, route: Route = ()) -> int | None:
-        level = self._top_level - 1 - len(route)
-        return self._context.detector.select_peer(self.iterate_candidates(level, cell_index))
-
-    def send_directive(
-        self, peer: int, cell_index: int, directive: Directive, route: Route = ()
-    ) -> None:
-        is_leader = self.is_complete((self._context.index, *route))
-        message = (
-            directive
-            if is_leader
-            else ForwardedDirective(self._height, cell_index, route, directive)
-        )
-        self._context.send_message(peer, message)
-
-    def handle_message(self, sender: int, message: CellReport | ForwardedDirective) -> None:
-        context, route = self._context, (sender, *message.route)
-        if message.cell_index >= len(self._layout.cells) or self.is_complete(route):
-            raise RemoteProtocolError(
-                f"cell {message.cell_index} has no forwarder at level {len(route)}"
-            )
+    def forward_message(self, route: Route, message: CellReport | Directive) -> None:
+        context = self._context
+        if message.cell_index >= len(self._layout.cells):
+            raise RemoteProtocolError(f"cell_index is {message.cell_index}; there are fewer cells")
         context.count_mark(Mark.CELL_MESSAGE_FORWARDED)
-        if isinstance(message, ForwardedDirective):
-            self.record_directive(sender, self._top_level - len(route), message.cell_index)
-        key, message = (
-            (type(message), message.cell_index, len(route)),
-            replace(message, route=route),
-        )
-        self._messages[key] = (message, context.now + context.timing.demand_lease)
-        self._forward_message(key, message, is_new=True)
+        skipped_count = len(message.skipped) if isinstance(message, CellReport) else None
+        key = (message.cell_index, len(route), route[-1], skipped_count)
+        expiry = context.now + context.timing.demand_lease
+        self._deliveries[key] = _Delivery(replace(message, route=route), expiry, set())
+        self._advance_delivery(key)
 
     def check_timeouts(self) -> None:
-        for key, (message, expiry) in list(self._messages.items()):
-            if self._context.now < expiry:
-                self._forward_message(key, message, is_new=False)
+        for key, delivery in list(self._deliveries.items()):
+            if self._context.now < delivery.expiry:
+                self._advance_delivery(key)
             else:
-                del self._messages[key]
+                del self._deliveries[key]
 
-    def _forward_message(
-        self, key: tuple[object, ...], message: CellReport | ForwardedDirective, is_new: bool
-    ) -> None:
-        context = self._context
+    def _advance_delivery(self, key: Hashable) -> None:
+        context, (message, _, recipients) = self._context, self._deliveries[key]
         context.schedule_tick()
-        if isinstance(message, CellReport):
-            for rank, peer in enumerate(self.select_report_recipients(message)):
-                if self._retries.claim_send((key, rank), peer, math.inf) or is_new:
-                    context.send_message(peer, message)
-        elif (
-            recipient := self.select_directive_recipient(message.cell_index, message.route)
-        ) is None:
-            del self._messages[key]
-            send_answer(context, message.route, CellUnreachable(self._height, message.cell_index))
-        elif self._retries.claim_send(key, recipient, math.inf) or is_new:
-            self.send_directive(recipient, message.cell_index, message.directive, message.route)
+        if (recipient := self.select_recipient(message)) is None:
+            del self._deliveries[key]
+            send_answer(context, message.route, self._build_refusal(message))
+        elif recipient not in recipients:
+            recipients.add(recipient)
+            context.send_message(recipient, message)
+
+    def _build_refusal(self, message: CellReport | Directive) -> Answer:
+        if isinstance(message, Directive):
+            return CellUnreachable(self._height, message.cell_index)
+        return ProposerBlocked(self._height, self._context.index)

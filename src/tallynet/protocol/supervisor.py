@@ -179,14 +179,14 @@ class Supervisor:
         if is_news:
             self._progress, self._progress_time = progress, context.now
         for cell in self._cells:
-            if (recipient := self._router.select_directive_recipient(cell.index)) is None:
+            directive = Directive(height, cell.index, self._should_close, progress)
+            if (recipient := self._router.select_recipient(directive)) is None:
                 self._leaderless_cells.add(cell.index)
                 continue
             is_needed = is_delayed or (self._should_close and cell.index not in self._coverages)
             key = (cell.index, self._should_close)
             if is_needed and (self._retries.claim_send(key, recipient) or is_news):
-                directive = Directive(height, self._should_close, progress)
-                self._router.send_directive(recipient, cell.index, directive)
+                context.send_message(recipient, directive)
                 # The cell's voters may follow a backup, if they do not reach the first candidate.
                 if (route := self._routes.get(cell.index)) and not (
                     route[0] == recipient and self._router.is_usual_route(route, cell.index)

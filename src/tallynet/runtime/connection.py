@@ -19,6 +19,7 @@ from typing import Protocol, cast
 from noise.connection import NoiseConnection
 
 from tallynet.protocol.genesis import Member
+from tallynet.runtime.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_RECORD_BYTES, FrameCipher, encode_record
 from tallynet.runtime.handshake import (
     PREAMBLE_BYTES,
@@ -35,6 +36,7 @@ from tallynet.runtime.sockets import (
     Source,
     TcpState,
     connect_socket,
+    count_kernel_bytes,
     read_tcp_state,
     set_user_timeout,
 )
@@ -97,6 +99,8 @@ class Connection(asyncio.Protocol):
         self._handle_record: Callable[[bytes], None] = self._handle_request
         self._max_record_bytes = MAX_HANDSHAKE_RECORD_BYTES
         self._buffer = b""
+        self._written_bytes = 0
+        self._in_transit = FramesInTransit()
         self._progress_bytes = 0
         self._has_preamble = False
         self._has_remote_closed = False
@@ -116,7 +120,9 @@ class Connection(asyncio.Protocol):
 
     def send_frame(self, frame: bytes) -> None:
         assert self._cipher is not None
-        self._write_bytes(self._cipher.encrypt_frame(frame))
+        if not self._in_transit.contains_frame(frame, self._count_delivered_bytes):
+            self._write_bytes(self._cipher.encrypt_frame(frame))
+            self._in_transit.add_frame(frame, self._written_bytes)
 
     def get_queued_bytes(self) -> int:
         return self._stream.get_write_buffer_size()
@@ -270,7 +276,11 @@ class Connection(asyncio.Protocol):
         # A stream that has failed calls connection_lost only in the next iteration of the loop.
         if not self._stream.is_closing():
             self._owner.counters.sent_bytes += len(data)
+            self._written_bytes += len(data)
             self._stream.write(data)
+
+    def _count_delivered_bytes(self) -> int:
+        return self._written_bytes - self.get_queued_bytes() - count_kernel_bytes(self._stream)
 
     def _has_partial_frame(self) -> bool:
         if self._has_ended or self._cipher is None:

@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
+import fcntl
 import socket
 import struct
 import sys
+import termios
 from typing import NamedTuple
 
 from tallynet.protocol.genesis import Member
@@ -78,6 +80,14 @@ def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
     data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     timeout_count, silent_milliseconds = _TCP_INFO.unpack(data)
     return TcpState(timeout_count, silent_milliseconds / 1000)
+
+
+def count_kernel_bytes(stream: asyncio.BaseTransport) -> int:
+    """Return the bytes that the kernel has not sent or had acknowledged; 0 where it cannot tell."""
+    if sys.platform != "linux" or stream.is_closing():
+        return 0
+    result = fcntl.ioctl(stream.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
+    return int.from_bytes(result, sys.byteorder)
 
 
 def _bind_source(tcp_socket: socket.socket, address: str) -> None:

@@ -146,7 +146,10 @@ class Transport:
                 self._start_dial(link)
 
     def send_frame(self, peer: int, frame: bytes) -> None:
-        """Send `frame`, which is not empty, after all earlier frames to `peer`."""
+        """Send `frame`, which is not empty, after all earlier frames to `peer`.
+
+        A large frame is dropped if an equal one is still in transit.
+        """
         if self._is_suspended:
             return
         self._unsent_bytes_bound += len(frame) + LENGTH_BYTES + TAG_BYTES

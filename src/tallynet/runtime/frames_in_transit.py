@@ -1,0 +1,28 @@
+"""Recognizes a large frame whose earlier copy has not reached the remote side yet.
+
+The protocol repeats a request after a few seconds, and each repeat gets a full answer. On a link
+that needs longer for one answer, the copies would queue faster than they drain. See
+journal/slow-proposals.md.
+"""
+
+from collections.abc import Callable
+
+from tallynet.protocol.messages import LARGE_FRAME_BYTES
+
+MAX_FRAME_COUNT = 256
+
+
+class FramesInTransit:
+    def __init__(self) -> None:
+        # By hash: the stream offset after the frame. A collision only loses a frame, as links may.
+        self._end_offsets: dict[int, int] = {}
+
+    def contains_frame(self, frame: bytes, count_delivered_bytes: Callable[[], int]) -> bool:
+        end_offset = self._end_offsets.get(hash(frame)) if len(frame) > LARGE_FRAME_BYTES else None
+        return end_offset is not None and end_offset > count_delivered_bytes()
+
+    def add_frame(self, frame: bytes, end_offset: int) -> None:
+        if len(frame) > LARGE_FRAME_BYTES:
+            if len(self._end_offsets) == MAX_FRAME_COUNT:
+                del self._end_offsets[next(iter(self._end_offsets))]
+            self._end_offsets[hash(frame)] = end_offset
