@@ -91,7 +91,8 @@ class RandomFaults:
         clients = [self._supervisor.clients[peer] for peer in sorted(self._processes.peers)]
         replies = await asyncio.gather(*(client.send_request("status") for client in clients))
         peers = [c.peer for c, r in zip(clients, replies, strict=True) if r.body.get("cell") == 0]
-        await self._restart_peers(len(peers) * 2 // 3, peers, ABORT_SECONDS)
+        if any(reply.body.get("cell") for reply in replies):  # there is another cell
+            await self._restart_peers(len(peers) * 2 // 3, peers, ABORT_SECONDS)
 
     async def _kill_leader(self) -> None:
         role = self._generator.choice(["proposer", "cell_leader"])
