@@ -190,7 +190,7 @@ SEEDED_BUGS = {
         has_duels,
     ),
     "requests_are_never_repeated": SeededBug(
-        {"liveness"}, [Patch(Retries.claim_send, "if context.now < entry[1]:", "if True:")]
+        {"liveness"}, [Patch(Retries.claim_send, "context.now < entry.repeat_time:", "True:")]
     ),
 }
 

@@ -45,7 +45,7 @@ rotation_option = click.option(
     "--rotation-percent",
     type=click.IntRange(0, 100),
     default=0,
-    help="Share of the probes that each round replaces. Costs traffic; helps on static text.",
+    help="Share of the probes that each round replaces. Adds accuracy, traffic and memory.",
 )
 vote_on_every_probe_option = click.option(
     "--vote-on-every-probe",

@@ -20,8 +20,8 @@ class Task:
     class_count: int
     probe_count: int  # per round
     # Probes that each round replaces with the next rows of `probe_pool`. It adds up to 1.5 points
-    # of accuracy, but is 0 because it up to doubles the traffic and gains nothing while private
-    # data grows quickly. Raise it once labels stop changing. See journal/learning-rotation.md.
+    # of accuracy, but is 0 because the count model's memory grows with the probes that it has seen.
+    # Raise it for a large fleet with memory to spare. See journal/learning-rotation.md.
     rotation_count: int = 0
     class_names: tuple[str, ...] = ()
     # Merges parameters between peers of one architecture. It adds 3 points of accuracy with 2,000

@@ -4,6 +4,7 @@ import math
 import random
 from collections import Counter, deque
 from collections.abc import Hashable
+from typing import NamedTuple
 
 from tallynet.protocol.change_verifier import ChangeVerifier
 from tallynet.protocol.decision import BOOTSTRAP_HEIGHT
@@ -14,6 +15,10 @@ from tallynet.protocol.interface import Effects
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import Message
 from tallynet.protocol.timing import Timing
+
+# Under overload, suspicions come and go. A message that has changed its destination this often in a
+# row then waits for its timer, so that its copies do not add to the load.
+MAX_REDIRECTION_COUNT = 6
 
 
 class Context:
@@ -87,13 +92,19 @@ class Context:
         return effects
 
 
+class _Transmission(NamedTuple):
+    destination: tuple[int, int]  # the peer and its session
+    repeat_time: float
+    delay: float
+    redirection_count: int
+
+
 class Retries:
     """Decides when a message that is still unanswered is sent, with exponential backoff."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        # key -> ((peer, its session), time of the next transmission, current delay)
-        self._entries: dict[Hashable, tuple[tuple[int, int], float, float]] = {}
+        self._entries: dict[Hashable, _Transmission] = {}
 
     def claim_send(self, key: Hashable, peer: int, first_delay: float | None = None) -> bool:
         """Return whether to send the message named `key` to `peer` now.
@@ -103,16 +114,20 @@ class Retries:
         """
         context = self._context
         destination = (peer, context.detector.get_session(peer))
-        delay = first_delay or context.timing.retry_delay
-        entry = self._entries.get(key)
-        if entry is not None and entry[0] == destination:
-            if context.now < entry[1]:
+        delay, count = first_delay or context.timing.retry_delay, 0
+        if (entry := self._entries.get(key)) is not None:
+            is_redirected = entry.destination != destination
+            if is_redirected and entry.redirection_count < MAX_REDIRECTION_COUNT:
+                count = entry.redirection_count + 1
+            elif context.now < entry.repeat_time:
                 return False
-            delay = max(delay, min(2 * entry[2], context.timing.max_retry_delay))
-        self._entries[key] = (destination, context.now + delay, delay)
+            else:
+                delay = max(delay, min(2 * entry.delay, context.timing.max_retry_delay))
+                count = entry.redirection_count if is_redirected else 0
+        self._entries[key] = _Transmission(destination, context.now + delay, delay, count)
         return True
 
     def postpone_send(self, key: Hashable) -> None:
         """Restart the delay of `key`, because its transmission is making progress."""
         if (entry := self._entries.get(key)) is not None:
-            self._entries[key] = (entry[0], self._context.now + entry[2], entry[2])
+            self._entries[key] = entry._replace(repeat_time=self._context.now + entry.delay)

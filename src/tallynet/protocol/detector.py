@@ -43,6 +43,7 @@ class FailureDetector:
         self._timing = context.timing
         self._watches: dict[int, _Watch] = {}
         self._heard_times: dict[int, float] = {}
+        self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
@@ -131,6 +132,7 @@ class FailureDetector:
             watch.suspicion_time, watch.ping_count = math.inf, 0
         if self.suspected and sender in self.suspected:
             self.suspected -= PeerSet.from_indices([sender])
+            self._return_times[sender] = now
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
     def handle_connection_failure(self, peer: int) -> None:
@@ -175,7 +177,10 @@ class FailureDetector:
         self.send_ping(peer)
 
     def _adopt_suspicion(self, peer: int) -> None:
-        is_current = self._context.now < self._report_time + self._timing.demand_lease
+        # Reports about a peer that has returned stay in circulation for a while.
+        lease = self._timing.demand_lease
+        start_time = self._return_times.get(peer, -math.inf) + lease
+        is_current = start_time <= self._context.now < self._report_time + lease
         was_heard = self.was_heard_since(peer, self._report_time - self._timing.ping_interval)
         if is_current and not was_heard and peer not in self.suspected:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)

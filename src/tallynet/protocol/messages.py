@@ -309,6 +309,7 @@ class TaskRequest(TallyMessage, tag=42):
     edge: Edge
     unreachable: PeerSet
     job_id: Natural  # tells a new read of an old round from a repeat of the last request
+    is_substitute_allowed: bool  # for an input whose owner is unreachable
 
 
 class TaskResult(TallyMessage, tag=43):

@@ -133,7 +133,7 @@ class Restorer:
                 if peer not in rebuild.answered and context.detector.watch_peer(peer)
             ]
             for peer in pending:
-                if rebuild.retries.claim_send(peer, peer):
+                if rebuild.retries.claim_send(peer, peer, context.timing.ping_timeout):
                     context.send_message(peer, request)
                     if peer not in rebuild.cell.rule.members:
                         context.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)

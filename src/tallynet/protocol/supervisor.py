@@ -39,13 +39,14 @@ class Supervisor:
         self._coverages: dict[int, int] = {}  # by closed cell
         self._leaderless_cells: set[int] = set()
         self._should_close = False
-        self._shared_suspicions = NO_PEERS
+        self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
         self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
         # When each condition began to hold.
         self._voting_time = self._quorum_time = self._closed_time = math.inf
         self._arrival_time = -math.inf  # when a cell last began to vote, or a voter returned
         self._progress_time = self._sharing_time = -math.inf
+        self._minority_time = -math.inf  # when less than a quorum was last reachable
 
     @property
     def is_voting(self) -> bool:
@@ -106,15 +107,7 @@ class Supervisor:
             return
         self._check_closing()
         self._send_directives()
-        context, unreachable = self._context, self.unreachable
-        # If a peer of the layout is gone, some output will probably never be pushed.
-        delay = 0 if unreachable & self._epoch.layout.reachable else context.timing.pull_delay
-        if context.wait_until(self._closed_time + delay):
-            # Each change is passed on to all unfinished tasks, so changes are collected first.
-            if context.now >= self._sharing_time:
-                self._shared_suspicions = unreachable
-                self._sharing_time = context.now + context.timing.poll_interval
-            self._tallier.runner.demand_task(self._epoch.graph.root, self._shared_suspicions)
+        self._demand_tally()
 
     def build_final(self) -> tuple[Final, bytes] | None:
         """Return the outcome and the encoded labels, once they cover exactly the closed sets."""
@@ -146,6 +139,28 @@ class Supervisor:
             reason = f"the tally has not finished {timing.tally_timeout:g} s after the last Close"
             return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
         return None
+
+    def _demand_tally(self) -> None:
+        """Have the missing outputs requested, and recomputed if their owners are gone.
+
+        A side of a partition that cannot decide recomputes nothing: after the heal, the owners
+        still have their outputs. See journal/failure-detection.md.
+        """
+        context, now, unreachable = self._context, self._context.now, self.unreachable
+        timing, registry = context.timing, self._epoch.registry
+        if len(registry.indices - unreachable) < registry.compute_quorum(context.settings):
+            self._minority_time = now
+        # If a peer of the layout is gone, some output will probably never be pushed.
+        delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay
+        if not context.wait_until(self._closed_time + delay):
+            return
+        # Each change is passed on to all unfinished tasks, so changes are collected first.
+        interval = timing.poll_interval if unreachable - self._shared else timing.ping_timeout
+        if now >= self._sharing_time + interval:
+            self._shared, self._sharing_time = unreachable, now
+        is_settled = now >= self._minority_time + 2 * timing.ping_timeout
+        suspicions = self._shared if is_settled else NO_PEERS
+        self._tallier.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
 
     def _check_closing(self) -> None:
         context, now = self._context, self._context.now

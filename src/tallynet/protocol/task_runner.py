@@ -35,6 +35,7 @@ class _Job:
     demand_start: float = math.inf
     demand_expiry: float = -math.inf
     unreachable: PeerSet = NO_PEERS
+    is_substitute_allowed: bool = True
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[tuple[int, VoteId]] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[tuple[int, VoteId]] = field(default_factory=set)  # of a COUNT task
@@ -75,8 +76,10 @@ class TaskRunner:
         for job in self._counting_jobs:
             self._count_votes(job, self._store.fragments)
 
-    def demand_task(self, task: Task, unreachable: PeerSet) -> None:
-        self._demand_job(self._get_job(task), unreachable)
+    def demand_task(self, task: Task, unreachable: PeerSet, is_substitute_allowed: bool) -> None:
+        job = self._get_job(task)
+        job.is_substitute_allowed = is_substitute_allowed
+        self._demand_job(job, unreachable)
 
     def read_rows(self, start: int, stop: int) -> Output | None:
         """Return rows of the complete tally, or demand them and return None."""
@@ -89,6 +92,7 @@ class TaskRunner:
         self._check_edge(request.edge)
         job = self._get_job(request.edge.task)
         job.subscribers[sender, request.edge] = 0 if self._is_current else request.job_id
+        job.is_substitute_allowed = request.is_substitute_allowed
         self._demand_job(job, request.unreachable)
         self._publish_output(job)
 
@@ -146,7 +150,7 @@ class TaskRunner:
         self._request_inputs(job)
 
     def _request_inputs(self, job: _Job) -> None:
-        context, height = self._context, self._epoch.height
+        context = self._context
         if job.output is not None or not context.wait_until(job.demand_start):
             return
         context.schedule_tick()
@@ -158,15 +162,25 @@ class TaskRunner:
                     self._restorer.request_fragment(voter, vote_id, job.task.part, job.unreachable)
         for edge, output in job.inputs.items():
             if output is None:
-                executors = self._graph.iterate_executors(edge.task, height)
-                executor = context.detector.select_peer(executors)
-                executor = context.index if executor is None else executor
-                unreachable = job.unreachable
-                if self._graph.get_kind(edge.task) is TaskKind.COUNT:
-                    unreachable &= self._epoch.layout.cells[edge.task.group].voters
-                if job.retries.claim_send((edge, unreachable), executor):  # news is sent at once
-                    request = TaskRequest(context.height, height, edge, unreachable, job.job_id)
-                    context.send_message(executor, request)
+                self._request_input(job, edge)
+
+    def _request_input(self, job: _Job, edge: Edge) -> None:
+        context, height, unreachable = self._context, self._epoch.height, job.unreachable
+        if job.is_substitute_allowed:
+            executor = context.detector.select_peer(
+                self._graph.iterate_executors(edge.task, height)
+            )
+            executor = context.index if executor is None else executor
+        elif not context.detector.watch_peer(executor := self._get_owner(edge.task)):
+            return
+        if self._graph.get_kind(edge.task) is TaskKind.COUNT:
+            unreachable &= self._epoch.layout.cells[edge.task.group].voters
+        # A changed request is sent at once.
+        if job.retries.claim_send((edge, unreachable, job.is_substitute_allowed), executor):
+            request = TaskRequest(
+                context.height, height, edge, unreachable, job.job_id, job.is_substitute_allowed
+            )
+            context.send_message(executor, request)
 
     def _resume_counting(self) -> None:
         """Run each COUNT task whose closed set and slices are here."""
