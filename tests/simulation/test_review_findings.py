@@ -9,9 +9,10 @@ from msgspec import structs
 from tallynet.consensus.messages import Log, Reply
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import layout
+from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
 from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
-from tallynet.protocol.messages import RelayReply
+from tallynet.protocol.messages import FragmentsRequest, RelayReply, TaskResult
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
 from tallynet.protocol.talliers import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.protocol.timing import Timing
@@ -24,6 +25,7 @@ from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
+    count_sent_messages,
     get_status,
     list_abort_reasons,
     list_running_peers,
@@ -212,3 +214,25 @@ def test_reading_many_tallies_keeps_few_in_memory():
 
     loaded_heights = simulation.nodes[0].process.peer._talliers._stores
     assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_vote_is_rebuilt_after_an_even_partition_has_healed(seed):
+    simulation = start_network(96, FIXED_RATES, seed, holders_per_cell=24)
+    simulation.network.lost_types.add(TaskResult)
+    admit_votes(simulation, range(96))
+    cut = Cut(PeerSet.from_indices(range(0, 96, 2)), PeerSet.from_indices(range(1, 96, 2)))
+    simulation.network.cuts.append(cut)
+    simulation.network.lost_types.clear()
+    simulation.scheduler.advance_time(60)
+    message_counts = count_sent_messages(simulation)
+    simulation.network.remove_cut(cut)
+
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 96
+    assert message_counts[FragmentsRequest] == 0
+
+
+def test_message_whose_destination_keeps_changing_waits_for_its_timer():
+    retries = Retries(start_network(1).nodes[0].process.peer._context)
+    sent_count = sum(retries.claim_send("key", peer) for peer in range(100))
+    assert sent_count == 1 + MAX_REDIRECTION_COUNT
