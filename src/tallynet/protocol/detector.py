@@ -85,6 +85,15 @@ class FailureDetector:
                 return peer
         return None
 
+    def select_substitute(self, candidates: Iterable[int], current: int | None) -> int | None:
+        """Like `select_peer`, but leave `current` only for the first candidate or if it fails.
+
+        Peers return one by one after a partition, and each new substitute starts its work afresh.
+        """
+        iterator = iter(candidates)
+        preferred = [*itertools.islice(iterator, 1), *([] if current is None else [current])]
+        return self.select_peer(itertools.chain(preferred, iterator))
+
     def probe_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""
         for peer in itertools.takewhile(lambda peer: peer != self._context.index, candidates):

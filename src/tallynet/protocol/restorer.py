@@ -53,6 +53,7 @@ class Restorer:
         self._store = store
         self._codec = codec
         self._retries = Retries(context)
+        self._restorers: dict[int, int] = {}  # by voter: the other peer that was asked last
         self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
 
     def request_fragment(
@@ -65,7 +66,10 @@ class Restorer:
         if own_rebuild is not None and own_rebuild.has_failed and own_rebuild.vote is None:
             # Another peer may reach more holders than this one does.
             candidates = (peer for peer in candidates if peer != context.index)
-        restorer = context.detector.select_peer(itertools.chain(candidates, [context.index]))
+        candidates = itertools.chain(candidates, [context.index])
+        restorer = context.detector.select_substitute(candidates, self._restorers.get(voter))
+        if restorer is not None and restorer != context.index:
+            self._restorers[voter] = restorer
         if restorer is not None and self._retries.claim_send((voter, slot), restorer):
             request = RestoreRequest(
                 context.height, self._epoch.height, voter, vote_id, slot, unreachable & cell.voters

@@ -36,6 +36,7 @@ class _Job:
     demand_expiry: float = -math.inf
     unreachable: PeerSet = NO_PEERS
     is_substitute_allowed: bool = True
+    executors: dict[Edge, int] = field(default_factory=dict)  # of the inputs, as last selected
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[tuple[int, VoteId]] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[tuple[int, VoteId]] = field(default_factory=set)  # of a COUNT task
@@ -167,10 +168,9 @@ class TaskRunner:
     def _request_input(self, job: _Job, edge: Edge) -> None:
         context, height, unreachable = self._context, self._epoch.height, job.unreachable
         if job.is_substitute_allowed:
-            executor = context.detector.select_peer(
-                self._graph.iterate_executors(edge.task, height)
-            )
-            executor = context.index if executor is None else executor
+            candidates = self._graph.iterate_executors(edge.task, height)
+            executor = context.detector.select_substitute(candidates, job.executors.get(edge))
+            job.executors[edge] = executor = context.index if executor is None else executor
         elif not context.detector.watch_peer(executor := self._get_owner(edge.task)):
             return
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:
