@@ -104,3 +104,5 @@ probes), seed 11, 5 rounds, one run each on a loaded machine. Per peer and round
 | bridge | 124 | 471 | 82 | 78 |
 
 That, and a gain of 0.4 points at 50,000 probes, is why the bridge is off by default.
+
+The figures of docs/bridge.md omit seed 13: three of its eleven runs ended without output.
