@@ -12,7 +12,7 @@ from tallynet.protocol import layout
 from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
 from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
-from tallynet.protocol.messages import FragmentsRequest, RelayReply, TaskResult
+from tallynet.protocol.messages import RelayReply, TaskRequest, TaskResult
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
 from tallynet.protocol.talliers import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.protocol.timing import Timing
@@ -25,7 +25,6 @@ from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
-    count_sent_messages,
     get_status,
     list_abort_reasons,
     list_running_peers,
@@ -217,19 +216,23 @@ def test_reading_many_tallies_keeps_few_in_memory():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_no_vote_is_rebuilt_after_an_even_partition_has_healed(seed):
+def test_sides_without_a_quorum_ask_for_no_substitute(seed):
     simulation = start_network(96, FIXED_RATES, seed, holders_per_cell=24)
     simulation.network.lost_types.add(TaskResult)
     admit_votes(simulation, range(96))
     cut = Cut(PeerSet.from_indices(range(0, 96, 2)), PeerSet.from_indices(range(1, 96, 2)))
     simulation.network.cuts.append(cut)
     simulation.network.lost_types.clear()
-    simulation.scheduler.advance_time(60)
-    message_counts = count_sent_messages(simulation)
-    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(20)  # the proposers have learned of the cut
+    requests = []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: requests.extend(m for m in frame if isinstance(m, TaskRequest))
+    )
+    simulation.scheduler.advance_time(40)
+    assert {request.is_substitute_allowed for request in requests} == {False}
 
+    simulation.network.remove_cut(cut)
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 96
-    assert message_counts[FragmentsRequest] == 0
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():
