@@ -1,6 +1,7 @@
 """Fixtures for tests that run real peer processes on loopback."""
 
 import contextlib
+import signal
 
 import pytest
 
@@ -13,6 +14,17 @@ def free_ports():
     """Consecutive loopback ports that no other test uses."""
     with reserve_ports() as ports:
         yield ports
+
+
+@pytest.fixture(params=[signal.SIGINT, signal.SIGTERM], ids=lambda number: number.name)
+def stop_signal(request):
+    """A signal that stops a child process.
+
+    A shell starts its background jobs with SIGINT ignored, and children would inherit that.
+    """
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield request.param
+    signal.signal(signal.SIGINT, previous_handler)
 
 
 @pytest.fixture

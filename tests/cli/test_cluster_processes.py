@@ -3,7 +3,6 @@
 import errno
 import json
 import resource
-import signal
 import socket
 import subprocess
 import sys
@@ -115,16 +114,12 @@ def test_process_that_ignores_sigterm_is_killed():
         assert not psutil.pid_exists(process.pid)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
-def test_interrupted_start_leaves_no_process(create_stopped_cluster, signal_number):
+def test_interrupted_start_leaves_no_process(create_stopped_cluster, stop_signal):
     cluster = create_stopped_cluster(5)  # two peers are below the quorum, so the start cannot end
     command = [*TALLYNET_COMMAND, "cluster", "start", cluster.directory, "--peer=0", "--peer=1"]
-    # A shell starts its background jobs with SIGINT ignored, and children inherit that.
-    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     with subprocess.Popen(command) as launcher:
-        signal.signal(signal.SIGINT, previous_handler)
         wait_until(lambda: get_processes(cluster))
-        launcher.send_signal(signal_number)
+        launcher.send_signal(stop_signal)
         assert launcher.wait(HANG_TIMEOUT_SECONDS) == 1
     assert not get_processes(cluster)
 

@@ -1,7 +1,6 @@
 import json
 import os
 import re
-import signal
 import subprocess
 import sys
 import time
@@ -93,11 +92,10 @@ def test_phones_resume_after_faults_and_the_audits_pass(
     assert [summary["participant_count"] for summary in report["rounds"][:2]] == [3, 3]
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
-def test_interruption_stops_every_process(start_demo, signal_number):
+def test_interruption_stops_every_process(start_demo, stop_signal):
     process = start_demo("--peers 1 --rounds 100")
     children = wait_for_children(process, 2)
-    process.send_signal(signal_number)
+    process.send_signal(stop_signal)
     output, _ = process.communicate(timeout=TIMEOUT_SECONDS)
     assert (process.returncode, "Traceback" in output) == (1, False)
     assert not any(child.is_running() for child in children)

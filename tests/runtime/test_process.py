@@ -4,7 +4,6 @@ import contextlib
 import json
 import resource
 import shutil
-import signal
 import socket
 import sqlite3
 import subprocess
@@ -27,8 +26,7 @@ from tests.runtime.processes import (
 )
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
-def test_signal_stops_the_peer_cleanly(prepare_network, signal_number):
+def test_signal_stops_the_peer_cleanly(prepare_network, stop_signal):
     _, [peer] = prepare_network(1)
     top_entries = set(peer.path.iterdir())
     start_peers([peer])
@@ -36,7 +34,7 @@ def test_signal_stops_the_peer_cleanly(prepare_network, signal_number):
     with peer.open_socket() as long_poll:
         long_poll.sendall(format_request("GET", "/v1/rounds/2?timeout=3600"))
         peer.get_status()
-        peer.process.send_signal(signal_number)
+        peer.process.send_signal(stop_signal)
         assert peer.wait_for_exit() == 0
     assert json.loads(peer.log_lines[-1])["event"] == "stopped"
     assert all(json.loads(line)["level"] == "info" for line in peer.log_lines)
