@@ -1,5 +1,7 @@
 """One directed scenario for each bug that a seed found. journal/simulation.md describes them."""
 
+import itertools
+
 from msgspec import structs
 
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
@@ -171,3 +173,33 @@ def test_refused_removal_does_not_hold_up_that_of_an_unregistered_peer():
 
     registry = simulation.chain.epoch.registry
     assert (registry.removed, list(registry.members)) == ({3}, [0, 1, 2])
+
+
+def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
+    simulation = start_network(5)
+    process, report_times = simulation.nodes[0].process, []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: report_times.extend(
+            simulation.scheduler.now for item in frame if isinstance(item, messages.VoteLost)
+        )
+    )
+    restorer = process.peer._talliers.get_tallier(simulation.chain.epoch.height).restorer
+    for _ in range(40):
+        restorer.rebuild_vote(1, bytes(8))  # no holder has such a vote
+        process.request_flush()
+        simulation.scheduler.advance_time(1)
+
+    assert len(report_times) > 5
+    assert max(b - a for a, b in itertools.pairwise(report_times)) < Timing().abort_timeout / 2
+
+
+def test_status_names_the_first_round_whose_labels_are_missing():
+    simulation = start_network(5)
+    for _ in range(12):
+        run_round(simulation, range(5))
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    assert 1 <= get_status(simulation, 0).first_missing_round < 12
+
+    simulation.scheduler.advance_time(20)
+    assert get_status(simulation, 0).first_missing_round is None

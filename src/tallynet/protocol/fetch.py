@@ -14,13 +14,14 @@ class Fetch:
         build_request: Callable[[], Message],
         on_failure: Callable[[], None] = lambda: None,
     ) -> None:
-        """`on_failure` is called whenever each source has refused or is unreachable."""
+        """`on_failure` is called on every tick after every source has refused or failed."""
         self._context = context
         self._on_failure = on_failure
         self._iterate_sources = iterate_sources
         self._build_request = build_request
         self._retries = Retries(context)
         self._refused = {context.index}
+        self._has_failed = False
         self._resume_time = self._expiry = context.now
 
     @property
@@ -37,14 +38,16 @@ class Fetch:
 
     def send_request(self) -> None:
         context = self._context
+        if self._has_failed:
+            self._on_failure()
         if not context.wait_until(self._resume_time):
             return
         sources = (peer for peer in self._iterate_sources() if peer not in self._refused)
         if (source := context.detector.select_peer(sources)) is None:
             self._refused = {context.index}
             self._resume_time = context.now + context.timing.retry_delay
-            context.schedule_check(self._resume_time)
-            self._on_failure()
+            self._has_failed = True
+            context.schedule_tick()
         elif self._retries.claim_send(None, source):
             context.send_message(source, self._build_request())
 

@@ -90,6 +90,7 @@ class Status(Struct, frozen=True):
     peer: int
     state: Literal["catching_up", "ready"]
     last_final_round: int
+    first_missing_round: int | None  # the first final round whose labels this peer has yet to fetch
     attempt: int
     height: int
     registered_count: int

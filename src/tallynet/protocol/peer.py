@@ -162,6 +162,7 @@ class Peer:
             peer=self._context.index,
             state="ready" if self.is_ready else "catching_up",
             last_final_round=self.last_final_round,
+            first_missing_round=self._labels.find_missing_round(),
             attempt=epoch.attempt,
             height=epoch.height,
             registered_count=len(epoch.registry.members),

@@ -127,6 +127,8 @@ class Restorer:
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
         context, height = self._context, self._epoch.height
+        if rebuild.vote is None and rebuild.has_failed:
+            self._store.report_loss(VoteLost(height, rebuild.voter))
         if rebuild.vote is not None or not context.wait_until(rebuild.resume_time):
             return
         request = FragmentsRequest(context.height, height, rebuild.voter, rebuild.vote_id)
@@ -148,15 +150,14 @@ class Restorer:
 
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""
-        context, height = self._context, self._epoch.height
+        context = self._context
         rebuild.has_failed = True
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
         is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
         rebuild.resume_time = (
             rebuild.expiry if is_search else context.now + context.timing.retry_delay
         )
-        context.schedule_check(rebuild.resume_time)
-        self._store.report_loss(VoteLost(height, rebuild.voter))
+        context.schedule_tick()
 
     def _decode_vote(self, rebuild: Rebuild) -> None:
         cell = rebuild.cell

@@ -38,6 +38,7 @@ class VoteStore:
         self._unsaved: list[Fragment] = []
         self._closed_sets: dict[int, Admissions] = {}
         self._fetches = Fetches()
+        self._report_time = context.now  # the earliest for the next report of a loss
 
     @cached_property
     def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
@@ -99,9 +100,13 @@ class VoteStore:
         return closed_set
 
     def report_loss(self, message: ClosedSetLost | VoteLost) -> None:
-        """Tell the proposer, unless the attempt has ended. It aborts if the reports continue."""
+        """Tell the proposer, unless the attempt has ended. It aborts if the reports continue.
+
+        Repeat the call on every tick while the loss lasts: one search can outlast a report.
+        """
         context, height = self._context, self.epoch.height
-        if context.height == height:
+        if context.height == height and context.now >= self._report_time:
+            self._report_time = context.now + context.timing.retry_delay
             is_vote = isinstance(message, VoteLost)
             context.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
             proposer = context.detector.select_peer(self.epoch.layout.iterate_proposers(height))

@@ -10,6 +10,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.serialization import decode_value
 from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.storage import Storage
 
 
 class FaultBounds:
@@ -41,6 +42,11 @@ class FaultBounds:
                 self._rolled_back[height].add(peer)
         self._loss_heights[peer] = self._chain.epoch.height
         return True
+
+    def find_first_lost_height(self, snapshot: Storage) -> int:
+        """Return the first height whose decision or labels `snapshot` lacks."""
+        heights = range(1, snapshot.get_height())
+        return next((h for h in heights if not self._has_result(snapshot, h)), heights.stop)
 
     def claim_removal(self, peers: list[int]) -> bool:
         """Record that `peers` may be removed, if at most half of the others are wiped."""
@@ -122,16 +128,16 @@ class FaultBounds:
     def _forget_settled_heights(self) -> None:
         """Losses stop counting once every member has the decision and its labels on disk again."""
         for height in [height for height in self._lost if height < self._chain.epoch.height]:
-            decision, keys = self._chain.decisions[height - 1], [Key(Table.DECISION, height)]
-            if isinstance(decision.outcome, Final):
-                keys.append(Key(Table.LABELS, decision.round_number))
-            if all(
-                self._simulation.nodes[peer].storage.read_row(key) is not None
-                for peer in self._chain.get_epoch(height).registry.members
-                for key in keys
-            ):
+            members, nodes = self._chain.get_epoch(height).registry.members, self._simulation.nodes
+            if all(self._has_result(nodes[peer].storage, height) for peer in members):
                 del self._lost[height]
                 self._rolled_back.pop(height, None)
+
+    def _has_result(self, storage: Storage, height: int) -> bool:
+        decision, keys = self._chain.decisions[height - 1], [Key(Table.DECISION, height)]
+        if isinstance(decision.outcome, Final):
+            keys.append(Key(Table.LABELS, decision.round_number))
+        return all(storage.read_row(key) is not None for key in keys)
 
     def _is_wiped(self, peer: int, height: int) -> bool:
         row = self._simulation.nodes[peer].storage.read_row(WIPED_HEIGHT_KEY)

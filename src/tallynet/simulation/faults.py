@@ -186,7 +186,7 @@ class FaultInjector:
 
     def _replace_disk(self, node: Node, snapshot: Storage | None) -> bool:
         """Restore `snapshot` or, for None, wipe the disk. Return whether the bounds allowed it."""
-        height = 1 if snapshot is None else snapshot.get_height()
+        height = 1 if snapshot is None else self._bounds.find_first_lost_height(snapshot)
         if not self._bounds.claim_loss(node.index, height, is_rollback=snapshot is not None):
             return False
         if snapshot is None:

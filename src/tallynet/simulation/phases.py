@@ -134,7 +134,14 @@ class Phases:
             for round_number in rounds:
                 client.read_round(round_number)
         settings = self._scenario.genesis.settings
-        for round_number in rounds[-min(_TALLY_READ_COUNT, settings.retained_round_count) :]:
-            if self._bounds.is_tally_recoverable(round_number):
-                self._random.choice(clients).read_tally(round_number, range(settings.probe_count))
-        simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
+        retained_rounds = rounds[-min(_TALLY_READ_COUNT, settings.retained_round_count) :]
+        tally_rounds = list(filter(self._bounds.is_tally_recoverable, retained_rounds))
+        for round_number in tally_rounds:
+            self._random.choice(clients).read_tally(round_number, range(settings.probe_count))
+        try:
+            simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
+        except ViolationError as error:
+            is_within_bounds = all(map(self._bounds.is_tally_recoverable, tally_rounds))
+            if is_within_bounds or error.check != "liveness":
+                raise
+            self._run_recovery_phase()  # a removal that was pending has taken the holders
