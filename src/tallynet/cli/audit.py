@@ -6,10 +6,9 @@ import click
 
 from tallynet.audit import audit_round
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, ROUND_NUMBER, SECONDS
-from tallynet.client import Acknowledgement, Client
+from tallynet.client import Acknowledgement
 from tallynet.cluster.documents import read_document
 from tallynet.cluster.manifest import load_cluster
-from tallynet.runtime.directory import CONFIG_NAME
 
 RESPONSE_TIMEOUT_SECONDS = 20.0
 
@@ -42,13 +41,8 @@ def audit(
 
     Exits with status 1 and names the first mismatch.
     """
-    clients = [client for directory in directories for client in _create_clients(directory)]
+    peers = [peer for directory in directories for peer in load_cluster(directory).peers]
+    clients = [peer.create_client(RESPONSE_TIMEOUT_SECONDS) for peer in peers]
     acknowledgements = [read_document(path, Acknowledgement) for path in acknowledgement_paths]
     audit_round(clients, round_number, acknowledgements, vote_directory, timeout, click.echo)
     click.echo(f"Round {round_number} has no mismatch.")
-
-
-def _create_clients(directory: Path) -> list[Client]:
-    if (directory / CONFIG_NAME).exists():
-        return [Client.from_peer_directory(directory, RESPONSE_TIMEOUT_SECONDS)]
-    return [peer.create_client(RESPONSE_TIMEOUT_SECONDS) for peer in load_cluster(directory).peers]

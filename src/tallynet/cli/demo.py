@@ -7,7 +7,7 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress, TaskID, TimeElapsedColumn
 from rich.table import Table
 
-from tallynet.cli.learn import rotation_option, vote_on_every_probe_option
+from tallynet.cli.options import rotation_option, vote_on_every_probe_option
 from tallynet.demo.runner import run_demo
 from tallynet.demo.scenario import Scenario
 from tallynet.report.results import Report

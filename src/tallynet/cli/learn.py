@@ -15,6 +15,8 @@ from tallynet.cli.options import (
     OUTPUT_FILE,
     ROUND_NUMBER,
     SECONDS,
+    rotation_option,
+    vote_on_every_probe_option,
 )
 from tallynet.client import Client
 from tallynet.errors import OperatorError
@@ -40,18 +42,6 @@ text_option = click.option(
 )
 model_option = click.option(
     "--model", "model_name", type=click.Choice(list(MODEL_TYPES)), default="count"
-)
-rotation_option = click.option(
-    "--rotation-percent",
-    type=click.IntRange(0, 100),
-    default=0,
-    help="Share of the probes that each round replaces. Adds accuracy, traffic and memory.",
-)
-vote_on_every_probe_option = click.option(
-    "--vote-on-every-probe",
-    "votes_on_every_probe",
-    is_flag=True,
-    help="Never abstain. On skewed data, the largest language then takes most labels.",
 )
 
 

@@ -33,6 +33,19 @@ class _Seconds(click.FloatRange):
 
 SECONDS = _Seconds(0, 86_400)
 
+rotation_option = click.option(
+    "--rotation-percent",
+    type=click.IntRange(0, 100),
+    default=0,
+    help="Share of the probes that each round replaces. Adds accuracy, traffic and memory.",
+)
+vote_on_every_probe_option = click.option(
+    "--vote-on-every-probe",
+    "votes_on_every_probe",
+    is_flag=True,
+    help="Never abstain. On skewed data, the largest language then takes most labels.",
+)
+
 
 def format_count(count: int, noun: str) -> str:
     return f"{count} {noun}{'' if count == 1 else 's'}"

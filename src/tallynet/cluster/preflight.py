@@ -21,14 +21,14 @@ CONNECTIONS_PER_LINK = 2  # both peers may connect at once
 def check_machine(cluster: Cluster) -> None:
     """Raise OperatorError, which names the cause, if a peer of `cluster` could not start."""
     directories = [cluster.get_peer_directory(peer) for peer in cluster.peers]
-    _check_memory(len(directories))
+    check_memory(len(directories))
     _check_descriptor_limit(len(load_peer_directory(directories[0]).genesis.members))
     for directory in directories:
         _check_addresses(directory)
 
 
-def _check_memory(peer_count: int) -> None:
-    required_bytes = peer_count * MEMORY_BYTES_PER_PEER
+def check_memory(peer_count: int, learner_bytes_per_peer: int = 0) -> None:
+    required_bytes = peer_count * (MEMORY_BYTES_PER_PEER + learner_bytes_per_peer)
     if (available_bytes := psutil.virtual_memory().available) < required_bytes:
         raise OperatorError(
             f"too little memory: {peer_count} peers need about {required_bytes // 2**20} MiB, and "

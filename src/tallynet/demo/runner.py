@@ -8,13 +8,11 @@ from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
 from pathlib import Path
 
-import psutil
-
 from tallynet.client import Acknowledgement
 from tallynet.cluster.documents import encode_document
 from tallynet.cluster.launcher import StartProgress, run_cluster
 from tallynet.cluster.manifest import LOGS_NAME, Cluster
-from tallynet.cluster.preflight import MEMORY_BYTES_PER_PEER
+from tallynet.cluster.preflight import check_memory
 from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.demo.network import create_network
 from tallynet.demo.phone import write_public_data
@@ -34,7 +32,7 @@ ProgressCallback = Callable[[str, int, int], None]
 
 
 def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressCallback) -> Report:
-    _check_memory(scenario.peer_count)
+    check_memory(scenario.peer_count, MEMORY_BYTES_PER_LEARNER)
     peer_count, round_count = scenario.peer_count, scenario.round_count
     corpus = SyntheticCorpus(scenario.seed)
     task = corpus.create_task(peer_count, round_count, scenario.rotation_percent)
@@ -87,16 +85,6 @@ def _redirect_logs(cluster: Cluster, log_directory: Path) -> Iterator[None]:
         yield
     except OperatorError as error:
         raise OperatorError(str(error).replace(str(link_path), str(log_directory))) from error
-
-
-def _check_memory(peer_count: int) -> None:
-    required_bytes = peer_count * (MEMORY_BYTES_PER_PEER + MEMORY_BYTES_PER_LEARNER)
-    if (available_bytes := psutil.virtual_memory().available) < required_bytes:
-        raise OperatorError(
-            f"too little memory: {peer_count} peers and their learners need about "
-            f"{required_bytes // 2**20} MiB, and {available_bytes // 2**20} MiB are available; "
-            "lower --peers"
-        )
 
 
 def _audit_fault(

@@ -102,13 +102,14 @@ class TrainingLoop:
         """Complete the next round. After an exception, calling it again is safe."""
         round_number = self.completed_round + 1
         probes = self._task.select_probes(round_number)
-        is_final = self._retry(self._client.get_status).last_final_round >= round_number
+        status = self._retry_request(self._client.get_status)
+        is_final = status.last_final_round >= round_number
         vote = None if is_final else self._predict_vote(round_number, probes)
         start_time = time.monotonic()
-        all_labels = self._retry(lambda: self._exchange_vote(round_number, vote))
+        all_labels = self._retry_request(lambda: self._exchange_vote(round_number, vote))
         labels, bridge_labels = np.split(all_labels, [len(probes)])
         seconds_to_labels = None if is_final else time.monotonic() - start_time
-        record = self._retry(lambda: self._get_final_record(round_number))
+        record = self._retry_request(lambda: self._get_final_record(round_number))
 
         header = replace(self._header, round=round_number)
         try:
@@ -137,7 +138,7 @@ class TrainingLoop:
             return np.pad(vote, (0, bridge.probe_count), constant_values=ABSTAIN)
         previous_labels = None
         if round_number > 1:
-            labels = self._retry(lambda: self._exchange_vote(round_number - 1, vote=None))
+            labels = self._retry_request(lambda: self._exchange_vote(round_number - 1, vote=None))
             previous_labels = labels[len(probes) :]
         with _wrap_learner_errors(self._learner, "get_rows", round_number):
             bridge_vote = bridge.create_vote(self._mergeable, round_number, previous_labels)
@@ -166,7 +167,7 @@ class TrainingLoop:
             raise api.NotFinalError(404, "not_final", f"round {round_number} is {record.state}")
         return record
 
-    def _retry(self, request: Callable[[], _Result]) -> _Result:
+    def _retry_request(self, request: Callable[[], _Result]) -> _Result:
         round_number = self.completed_round + 1
         deadline = time.monotonic() + self._timeout_seconds
         logged_type: type | None = None

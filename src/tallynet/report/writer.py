@@ -3,8 +3,8 @@
 from pathlib import Path
 
 import jinja2
-import msgspec
 
+from tallynet.cluster.documents import encode_document
 from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
 
@@ -18,8 +18,7 @@ TEST_LABELS = {
 
 def write_report(report: Report, output_directory: Path) -> Path:
     """Write both files, and return the path of the page."""
-    content = msgspec.json.format(msgspec.json.encode(report)) + b"\n"
-    (output_directory / "report.json").write_bytes(content)
+    (output_directory / "report.json").write_bytes(encode_document(report))
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("tallynet.report"),
         autoescape=True,
