@@ -135,6 +135,7 @@ def test_failed_checkpoint_write_keeps_the_previous_checkpoint(checkpoint_path, 
         loop.run_round()
     restarted = TrainingLoop(RecordingLearner(), TASK, InMemoryPeer(), checkpoint_path)
     assert loop.completed_round == restarted.completed_round == 1
+    assert list(checkpoint_path.parent.iterdir()) == [checkpoint_path]
 
 
 def test_vote_is_submitted_again_until_the_labels_arrive(checkpoint_path):

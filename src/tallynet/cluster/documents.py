@@ -20,9 +20,13 @@ def encode_document(document: object) -> bytes:
 
 
 def write_document(path: Path, document: object) -> None:
+    replace_file(path, encode_document(document))
+
+
+def replace_file(path: Path, content: bytes) -> None:
     """Create or replace `path` atomically and durably. Only its owner can read it."""
     with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as temporary_name:
-        write_new_file(temporary_path := Path(temporary_name, path.name), encode_document(document))
+        write_new_file(temporary_path := Path(temporary_name, path.name), content)
         temporary_path.replace(path)
     sync_directory(path.parent)
 

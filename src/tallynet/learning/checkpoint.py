@@ -1,7 +1,6 @@
 """A learner's state and the last round that it has distilled, in one atomically replaced file."""
 
 import io
-import os
 import zipfile
 from pathlib import Path
 from typing import Literal
@@ -9,9 +8,9 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from tallynet.cluster.documents import replace_file
 from tallynet.errors import OperatorError
 from tallynet.learning.learner import Learner
-from tallynet.runtime.files import sync_directory, write_new_file
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."
@@ -31,11 +30,7 @@ def save_checkpoint(path: Path, learner: Learner, header: CheckpointHeader) -> N
     arrays[_HEADER_NAME] = np.array(msgspec.json.encode(header))
     archive = io.BytesIO()
     np.savez(archive, allow_pickle=False, **arrays)
-    temporary_path = path.with_name(f"{path.name}.{os.getpid()}.partial")
-    temporary_path.unlink(missing_ok=True)
-    write_new_file(temporary_path, archive.getvalue())
-    temporary_path.replace(path)
-    sync_directory(path.parent)
+    replace_file(path, archive.getvalue())
 
 
 def restore_checkpoint(path: Path, learner: Learner, task_digest: str) -> CheckpointHeader:
@@ -55,5 +50,7 @@ def restore_checkpoint(path: Path, learner: Learner, task_digest: str) -> Checkp
     ):
         if saved != expected:
             raise OperatorError(f"checkpoint {path} has {name} {saved}; expected {expected}")
-    learner.set_state({name.removeprefix(_STATE_PREFIX): array for name, array in arrays.items()})
+    # Before NumPy 2.2, `savez` stores its `allow_pickle` argument as another array.
+    state_names = [name for name in arrays if name.startswith(_STATE_PREFIX)]
+    learner.set_state({name.removeprefix(_STATE_PREFIX): arrays[name] for name in state_names})
     return header
