@@ -35,15 +35,15 @@ class FaultSummary(Struct, frozen=True, kw_only=True):
     audit_output: str
 
     def format_description(self) -> str:
-        peers = ", ".join(map(str, self.peers))
+        phones = f"phone{'s' * (len(self.peers) > 1)} {', '.join(map(str, self.peers))}"
         if self.kind == "kill":
             return (
-                f"Peers {peers} and their learners got SIGKILL during round {self.round}, "
+                f"The processes of {phones} got SIGKILL during round {self.round}, "
                 "and restarted once it was final."
             )
         return (
-            f"Peers {peers} were cut off during round {self.round}. The network healed once the "
-            "others had finalized it; no cut-off peer had."
+            f"A partition cut off {phones} during round {self.round}. It healed once the others "
+            "had finalized that round; no cut-off peer had."
         )
 
 
