@@ -4,14 +4,13 @@ The exact tally is computed in this process, so sizes are codec payloads without
 totals over all rounds, for one phone. Prints one JSON object.
 """
 
-import json
-
 import click
 import numpy as np
 from learning_next_word import (
     ROUND_COUNT,
     Fleet,
     Results,
+    create_command_group,
     measure_payload_kilobytes,
     train_federated,
 )
@@ -24,18 +23,7 @@ from tallynet.learning.next_word import concatenate_examples
 from tallynet.learning.synthetic import CLASS_COUNT, LANGUAGE_NAMES, PROBE_COUNT
 from tallynet.tally.histogram import count_votes
 
-
-@click.group()
-@click.option("--seed", default=11)
-@click.option("--phones", "phone_count", default=100)
-@click.pass_context
-def main(context: click.Context, seed: int, phone_count: int) -> None:
-    context.obj = Fleet(seed, phone_count)
-
-
-@main.result_callback()
-def print_results(results: Results, seed: int, phone_count: int) -> None:
-    click.echo(json.dumps({"seed": seed, "phone_count": phone_count} | results))
+main = create_command_group(default_phone_count=100)
 
 
 @main.command("baselines")

@@ -116,17 +116,24 @@ def train_federated(fleet: Fleet, row_wise: bool) -> tuple[Embeddings, list[floa
     return model, [round(count * 2 * DIMENSION / 1000, 1) for count in row_counts]
 
 
-@click.group()
-@click.option("--seed", default=11)
-@click.option("--phones", "phone_count", default=1000)
-@click.pass_context
-def main(context: click.Context, seed: int, phone_count: int) -> None:
-    context.obj = Fleet(seed, phone_count)
+def create_command_group(default_phone_count: int) -> click.Group:
+    """Return a group whose commands receive a `Fleet`, and whose results are printed as JSON."""
+
+    @click.group()
+    @click.option("--seed", default=11)
+    @click.option("--phones", "phone_count", default=default_phone_count)
+    @click.pass_context
+    def group(context: click.Context, seed: int, phone_count: int) -> None:
+        context.obj = Fleet(seed, phone_count)
+
+    @group.result_callback()
+    def print_results(results: Results, seed: int, phone_count: int) -> None:
+        click.echo(json.dumps({"seed": seed, "phone_count": phone_count} | results))
+
+    return group
 
 
-@main.result_callback()
-def print_results(results: Results, seed: int, phone_count: int) -> None:
-    click.echo(json.dumps({"seed": seed, "phone_count": phone_count} | results))
+main = create_command_group(default_phone_count=1000)
 
 
 @main.command("baselines")
