@@ -12,7 +12,7 @@ from tallynet.protocol import layout
 from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
 from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
-from tallynet.protocol.messages import RelayReply, TaskRequest, TaskResult
+from tallynet.protocol.messages import FragmentsRequest, RelayReply, TaskRequest, TaskResult
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
 from tallynet.protocol.talliers import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.protocol.timing import Timing
@@ -25,6 +25,7 @@ from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
+    count_sent_messages,
     get_status,
     list_abort_reasons,
     list_running_peers,
@@ -231,8 +232,10 @@ def test_sides_without_a_quorum_ask_for_no_substitute(seed):
     simulation.scheduler.advance_time(40)
     assert {request.is_substitute_allowed for request in requests} == {False}
 
+    message_counts = count_sent_messages(simulation)
     simulation.network.remove_cut(cut)
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 96
+    assert message_counts[FragmentsRequest] <= 48 * 24  # one rebuild of each vote of one side
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():
