@@ -126,10 +126,11 @@ removed it too, in a batch that was refused because it would have left no quorum
 blocks a join. The removal of an unregistered index now takes effect even if its batch is refused. Both
 seeds pass on that commit with this change alone.
 
-## Five seeds before the final runs
+## Six seeds before the final runs
 
 | seeds | cause | fix |
 | --- | --- | --- |
 | 12003 and 12938 on ee7dcf7, 16835 on 520f3e9 | A lost vote was reported once for each search, every 8 s, and a report counts for 6 s. The abort lapsed just before it was due. | The report repeats every 2 s while the loss lasts. A longer validity was simpler, but one stale report would then abort an attempt after a heal. |
 | 12562 on ee7dcf7 | Two peers lost old labels for good: one was wiped, and the other rolled back to before its own backfill. The docs advised replacing disks as soon as a peer is `ready`, which can do the same. | The status has `first_missing_round`, and the docs say to wait for it. The simulator's bound now counts the labels that a rollback erases. |
 | 13961 on ee7dcf7 | The checker found a tally recoverable, and a pending removal then took its holders during the read. | If the bounds no longer hold after a timeout, the recovery phase starts again. |
+| 16510 on 1baddb9 | Two proposers built equal `Abort`s whose `uplinks` were in another order. Acceptors kept the first as verified, because the two compare equal, and then found no proposal with the chosen hash. The decision was chosen again and again, and never applied. | The cache compares bytes. |

@@ -7,8 +7,10 @@ from msgspec import structs
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
 from tallynet.protocol import messages
 from tallynet.protocol.cell_log import get_vote_id
+from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table
 from tallynet.protocol.marks import Mark
+from tallynet.protocol.serialization import encode_value
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
@@ -203,3 +205,13 @@ def test_status_names_the_first_round_whose_labels_are_missing():
 
     simulation.scheduler.advance_time(20)
     assert get_status(simulation, 0).first_missing_round is None
+
+
+def test_proposals_that_differ_only_in_the_order_of_uplinks_are_told_apart():
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
+    for uplinks in ({1: 500, 2: 600}, {2: 600, 1: 500}):
+        decision = Decision(*epoch.position, Abort(""), epoch.registry.indices, uplinks=uplinks)
+        assert acceptor.verify_entry(encode_value(Proposal(decision)))
+        assert acceptor.find_proposal(decision.compute_hash()) is not None

@@ -63,6 +63,7 @@ class FleetAcceptor(DurableAcceptor):
         super().__init__(context, epoch, freshness, FLEET_LOG)
         self._labels = labels
         self._verified: tuple[Proposal, Vector | None] | None = None
+        self._verified_entry: bytes | None = None
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         callback = partial(self._answer_request, request, send_reply)
@@ -82,9 +83,11 @@ class FleetAcceptor(DurableAcceptor):
     def verify_entry(self, entry: bytes) -> bool:
         """Return whether `entry` is valid. If so, keep it for `find_proposal`."""
         try:
-            proposal = decode_value(entry, Proposal)
-            if self._verified is None or self._verified[0] != proposal:
+            # Bytes are compared: equal proposals can order a map differently, and so hash apart.
+            if entry != self._verified_entry:
+                proposal = decode_value(entry, Proposal)
                 self._verified = (proposal, self._verify_proposal(proposal))
+                self._verified_entry = entry
         except (msgspec.DecodeError, RemoteProtocolError):
             return False
         return True
