@@ -6,7 +6,8 @@ the fault simulator has neither bandwidth nor CPU time. `tallynet simulate-fleet
 docs/sizing.md has its model and its current figures.
 
 All runs here had one core of a 32-core AMD EPYC machine whose load average was between 7 and 1,000.
-The protocol was that of `a8ac6f0`, or of up to three commits before it.
+Up to "What grows with N", the protocol was that of `a8ac6f0`, or of up to three commits before it.
+"The fixes" has what was done about those findings, and the results of `ee7dcf7`.
 
 ## Design
 
@@ -66,12 +67,7 @@ peer rose from 39 to 65 ms. How much of that is the load and how much the larger
 **What failed.** A three-round run of 40,000 peers had finished round 1, and a run with the loss
 had just begun, when other work exhausted the machine's memory and both processes were killed.
 A report is printed only after each round, and there are no checkpoints. Both were started again,
-with a pool of 512, and were too slow under the same load to give a result. So the steady state and
-the loss at 40,000 peers are still to be run:
-
-```sh
-tallynet simulate-fleet --peers 40000 --lose 30 --traffic
-```
+with a pool of 512, and were too slow under the same load to give a result.
 
 ## Other losses
 
@@ -91,7 +87,7 @@ signal send nothing, and take 14 s more. Which timeouts add up to that has not b
 ## What grows with N
 
 Times are the median CPU time of 5 direct calls (3 for `_list_own_slots`), and memory is from
-`tracemalloc`, with the `mobile` mix. None of the fixes has been built.
+`tracemalloc`, with the `mobile` mix.
 
 | finding | 1,000 | 40,000 | proposed fix |
 | --- | --- | --- | --- |
@@ -126,3 +122,96 @@ Per peer, the traffic that grows is the decision and, once, the step from 96 to 
 
 The partial tallies are understated at 10,000 and 40,000, where a merge covers up to 5,120 voters
 and the pool has 2,048 votes, and at 4,000, where the pool had 512.
+
+## The fixes
+
+### A stable layout (findings 2 to 4, and 7)
+
+| option | why, or why not |
+| --- | --- |
+| consistent hashing of cells, parents and workers | Hashed cells differ in size and in their share of fast peers, which the erasure code's margin depends on. Not built. |
+| keep the whole layout until enough has changed | A dead leader or relay would cost a timeout, and a dead holder a restored slice, in every round until then. Not built. |
+| cells from the registry alone | With 30% absent, cells would have 70 holders, and a cell that lost its majority would stay without one after the abort. Not built. |
+| **a partition that changes rarely, and swaps on top of it** | Chosen. No unreachable peer has a role, and all others keep theirs. |
+
+`partition.py` ranks the peers and assigns the cells. `layout.py` swaps each unreachable worker, relay
+or holder with the next reachable peer of the order. `rebalance.py` says when a new partition is due.
+
+- **The decision records the rebalance.** A rule over the history would need every past partition to
+  evaluate its per-cell condition, at each start of a peer. A flag also keeps the policy out of the
+  disk format.
+- **Cells refill, with thin peers if need be.** The first plan let a cell shrink by 1/12 or 1/16 with the
+  same slice count. For 96 holders, 1/16 makes a fatal 30% loss about 20 times likelier (calculated).
+  A cell now shrinks only without any replacement, and by at most 1/24.
+- **The proposer withholds corrected rates** until the partition is N / 2,500 heights old, or 5% of the
+  peers have changed. Voters repeat them anyway, so nothing is queued. Up to 2,500 peers nothing waits.
+
+Median CPU time of 7 direct calls, on the `mobile` mix. "Before" is `a6f7f63` and "after" `31b2e67`, run
+side by side on a busy machine. The shares compare two heights that each lack a random 1% of the peers.
+
+| change | figure | 1,000, before | after | 40,000, before | after |
+| --- | --- | ---: | ---: | ---: | ---: |
+| partition and swaps | peers in another cell | 4.3% | 0 | 13.8% | 0 |
+| | new relay edges | 28.9% | 0.2% | 92.8% | 1.7% |
+| | new task edges | 50.6% | 1.1% | 96.7% | 2.0% |
+| | thin voters with another delegate | 78% | 22% | 97% | 26% |
+| NumPy and lazy cells | a height's layout, with the own cell | 3.8 ms | 0.08 ms | 293–416 ms, 7.6 MB | 0.5 ms, 0.5 MB |
+| | a partition, only at a rebalance | | 0.2 ms | | 7.4 ms, 0.5 MB |
+| inverted owner function | the task graph, with the own tasks | 2.2 ms | 0.09 ms | 58 ms, 4.1 MB | 0.7 ms, 0.1 MB |
+| keepers' positions in NumPy (9) | repair's search of one round | 3.2 ms | 1.5 ms | 126 ms | 6.4 ms |
+| run lengths in `PeerSet` (5) | a decision, all present | 438 B | 195 B | 12,352 B | 2,357 B |
+| | with 1% absent | 438 B | 237 B | 12,352 B | 4,227 B |
+| | with 30% absent | 438 B | 439 B | 12,352 B | 12,353 B |
+| `bytearray` in `PeerSet` (12) | a changed registry, with its cohorts | 0.4 ms | 0.3 ms | 28 ms | 19 ms |
+
+The 80% of finding 2 needs a change of the cell count, which these two heights did not have. Cohort
+strata later added to the cost of a partition (23 ms under a load average of 220), and a new order of
+delegates raised their share to 32% and 52%. A restart now applies all registry changes in one step.
+
+### Role collisions
+
+Each cell had consecutive peers of the ranking, so at 1,000 peers the fast holders of four cells all
+relayed, and those of the others all merged, leaders included. The tree and the workers now take the
+same slots of every cell, and leaders and proposers have slots of their own. Simulated at 1,000 peers,
+seeds 0 and 1, `--cpu-scale 0`:
+
+| | before | after |
+| --- | --- | --- |
+| steady state: worst download; worst connections | 339 and 335 KB; 174 | 307 and 308 KB; 166 |
+| steady state: p99; worst upload | 1.75 and 1.80 s; 277 and 279 KB | 1.76 and 1.80 s; 277 and 279 KB |
+| 30% lost: p99; worst upload | 4.15 and 4.54 s; 379 and 372 KB | 4.20 and 3.98 s; 499 and 409 KB |
+
+### Results at 40,000 peers (simulated)
+
+The forwarders between cell leaders and the proposer (finding 1), and the new codec, are in these
+figures too. docs/sizing.md has the steady state and the loss.
+
+| round 1 | `a6f7f63` | `ee7dcf7` |
+| --- | ---: | ---: |
+| p99 time to labels | 4.42 s | 3.89 s |
+| mean upload | 187 KB | 147 KB |
+| connections, worst | 427 | 212 |
+| the simulation's memory | 19.3 GB | 11.4 GB |
+
+### What failed, and what remains
+
+- **The simulation is no faster.** Its profile is flat, and round 1 of 40,000 peers still takes about 20
+  minutes. Huge pages with `PYTHONMALLOC=malloc` gained 5% at 8,000 peers (170 against 162 s). Memory
+  fell mainly because peers now share the assembled proposal and its rows.
+- **Scaling CPU times by a reference loop** was planned against the host's load, and dropped: four times
+  the CPU time adds 0.15 s to the p99 at 1,000 peers.
+- **Two 40,000-peer runs were killed** after 24 minutes, again because other work exhausted the memory.
+  One was the only run with churn at that size. There are still no checkpoints.
+- **Run lengths cost CPU time.** Iterating a `PeerSet` formats its whole bitmap, so encoding a set with
+  1% absent takes 153 µs instead of 8, and a peer encodes each decision several times.
+- **Ordering thin voters last** did not stabilize their delegates (52% against 54% changed), because
+  the assignment is positional. It needs a hash for each voter. A change costs one upload without a delta.
+- **Churn costs 2.5 s in every round**, mostly `close_delay`, even for voters that the previous decision
+  already listed as unreachable. It is the largest gain left for a real fleet.
+- **A rebalance still renews most connections**, and every join or removal is one. Enrol in batches.
+- **The worst download grows**, from 306 KB at 1,000 peers to 480 KB, and from 444 to 818 KB in round 1.
+  With the 30% loss it is 2,345 KB against 405 KB, and one peer has 398 connections and 2.5 s of CPU
+  time. Which roles these are has not been traced. `TaskRequest` then takes 7.4 KB per survivor, since
+  requests above COUNT still carry the fleet's unreachable set (finding 10), and the slowest survivor
+  has its labels after 10.4 s.
+- **Findings 6, 8 and 13 are open.** The decoded registry needs another type for `Genesis.members`.
