@@ -126,7 +126,7 @@ removed it too, in a batch that was refused because it would have left no quorum
 blocks a join. The removal of an unregistered index now takes effect even if its batch is refused. Both
 seeds pass on that commit with this change alone.
 
-## Six seeds before the final runs
+## Seven seeds before the final runs
 
 | seeds | cause | fix |
 | --- | --- | --- |
@@ -134,3 +134,4 @@ seeds pass on that commit with this change alone.
 | 12562 on ee7dcf7 | Two peers lost old labels for good: one was wiped, and the other rolled back to before its own backfill. The docs advised replacing disks as soon as a peer is `ready`, which can do the same. | The status has `first_missing_round`, and the docs say to wait for it. The simulator's bound now counts the labels that a rollback erases. |
 | 13961 on ee7dcf7 | The checker found a tally recoverable, and a pending removal then took its holders during the read. | If the bounds no longer hold after a timeout, the recovery phase starts again. |
 | 16510 on 1baddb9 | Two proposers built equal `Abort`s whose `uplinks` were in another order. Acceptors kept the first as verified, because the two compare equal, and then found no proposal with the chosen hash. The decision was chosen again and again, and never applied. | The cache compares bytes. |
+| 21584 on 62b9cc1, the only failure of seeds 20,000 to 39,999 | Two outbound-only voters of a cell without holders suspected each other, so the reports showed one peer less than the quorum that existed. The rule against recomputing in a minority then held the tally until its timeout of 300 s. | After 40 s the proposer polls, and a quorum of answers overrides the reports. |

@@ -5,12 +5,14 @@ import itertools
 from msgspec import structs
 
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import messages
 from tallynet.protocol.cell_log import get_vote_id
 from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.serialization import encode_value
+from tallynet.protocol.supervisor import Supervisor
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
@@ -215,3 +217,20 @@ def test_proposals_that_differ_only_in_the_order_of_uplinks_are_told_apart():
         decision = Decision(*epoch.position, Abort(""), epoch.registry.indices, uplinks=uplinks)
         assert acceptor.verify_entry(encode_value(Proposal(decision)))
         assert acceptor.find_proposal(decision.compute_hash()) is not None
+
+
+def test_tally_is_recomputed_if_a_poll_refutes_the_reports_of_a_minority(monkeypatch):
+    simulation = start_network(10)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    proposer = next(layout.iterate_proposers(height))
+    victim = next(peer for peer in layout.cells[0].holders if peer != proposer)  # counts a slice
+    simulation.network.lost_types.add(messages.TaskResult)
+    admit_votes(simulation, range(10))
+    simulation.stop_peers([victim])
+    suspected = PeerSet.from_indices(layout.ranked[-5:])
+    monkeypatch.setattr(Supervisor, "unreachable", suspected | PeerSet.from_indices([victim]))
+    simulation.scheduler.advance_time(30)
+    simulation.network.lost_types.clear()
+
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 10
+    assert list_abort_reasons(simulation) == []

@@ -131,7 +131,8 @@ class Proposer:
         is_due = bool(self._unpolled) or self._stable_time < math.inf
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._context.now - self._ballots.start_time
-        is_due |= poll_age >= self._context.timing.max_retry_delay and bool(self._changes)
+        if poll_age >= self._context.timing.max_retry_delay:
+            is_due |= bool(self._changes) or self.supervisor.needs_poll
         return self._is_poll_complete and not self._leader.entries and is_due
 
     def _start_ballot(self) -> None:
@@ -175,6 +176,7 @@ class Proposer:
             context.count_mark(Mark.DECISION_ADOPTED)
             self._broadcast_request(leader.build_accept(0))
         elif leader.is_prepared and not leader.entries:
+            self.supervisor.record_quorum()
             self._wiped |= leader.promised.wiped
             self._is_poll_complete = message.is_complete
             self._welcome_processes(leader.promised.members)

@@ -47,6 +47,7 @@ class Supervisor:
         self._arrival_time = -math.inf  # when a cell last began to vote, or a voter returned
         self._progress_time = self._sharing_time = -math.inf
         self._minority_time = -math.inf  # when less than a quorum was last reachable
+        self._poll_time = -math.inf  # when a poll last found a quorum that the reports deny
 
     @property
     def is_voting(self) -> bool:
@@ -68,6 +69,25 @@ class Supervisor:
             + [self._cells[index].voters for index in self._leaderless_cells],
             NO_PEERS,
         )
+
+    @property
+    def needs_poll(self) -> bool:
+        """Whether the tally has long been held up by reports of a minority, which may be wrong."""
+        context = self._context
+        return (
+            context.now > self._closed_time + 2 * context.timing.demand_lease and self._is_minority
+        )
+
+    @property
+    def _is_minority(self) -> bool:
+        registry = self._epoch.registry
+        reachable_count = len(registry.indices - self.unreachable)
+        return reachable_count < registry.compute_quorum(self._context.settings)
+
+    def record_quorum(self) -> None:
+        """Called when a quorum has answered a poll."""
+        if self.needs_poll:
+            self._poll_time = self._context.now
 
     def handle_report(self, route: Route, report: CellReport) -> None:
         context, index = self._context, report.cell_index
@@ -147,8 +167,8 @@ class Supervisor:
         still have their outputs. See journal/failure-detection.md.
         """
         context, now, unreachable = self._context, self._context.now, self.unreachable
-        timing, registry = context.timing, self._epoch.registry
-        if len(registry.indices - unreachable) < registry.compute_quorum(context.settings):
+        timing = context.timing
+        if self._is_minority and now > self._poll_time + timing.demand_lease:
             self._minority_time = now
         # If a peer of the layout is gone, some output will probably never be pushed.
         delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay
