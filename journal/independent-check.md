@@ -1,7 +1,7 @@
 # The independent check
 
 The protocol's own tests share code and assumptions with it, and one machine cannot lose power. So
-`benchmarks/hosts/` was written from the documented promises, without `tallynet`'s client or tally
+`benchmarks/hosts/` was written from the documented promises, and its checker uses no `tallynet`
 code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and the current figures.
 
 ## Decisions
@@ -14,31 +14,110 @@ code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and
 - **Durability.** A request is fsynced before it is sent, and a vote without a reply may be counted or not.
 - **Full disk.** SQLite can commit into WAL space that it already owns. The disk is filled soon after a
   restart, which truncates the WAL, so that "acknowledges nothing" can be checked strictly.
+- **Who is registered?** Decoding the decisions would share the product's formats. A peer that joins or
+  leaves has its own cohort instead, and each record lists the cohorts.
+- **Learners.** Storing a real model's votes would take an estimated 150 MB a run, and a proxy that sees only digests
+  cannot check a sum. So the real training loop and bridge run a model that votes the workload's vectors.
+  With rows of width 1 and a value limit of half the classes, quantization is exact, and the learner can
+  rebuild the whole label vector from what the loop gave it. One rotating probe tells it the round,
+  independently of the checkpoint that is under test.
+- **One machine for the soak.** Disk losses must be sequential to stay within the bounds for safety, which
+  is simple with one process that injects all faults. Routing rules in a namespace cut off its hosts.
 
 ## Runs
 
-| commit | peers | rounds | aborts | violations |
-| --- | ---: | ---: | ---: | --- |
-| `3e9a1a5` | 240 | 136 | 0 | none |
-| `a82d145` | 4,000 | 6 | 0 | none |
-| `a8ac6f0` | 240 | 130 | 1 | none |
-| `a8ac6f0` | 4,000 | 6 | 0 | none |
-| `bec100c` | 240 | 134 | 2 | one retained tally unreadable |
+| commit | test | rounds | aborts | violations |
+| --- | --- | ---: | ---: | --- |
+| `3e9a1a5` | 240 peers | 136 | 0 | none |
+| `a82d145` | 4,000 peers | 6 | 0 | none |
+| `a8ac6f0` | 240 peers | 130 | 1 | none |
+| `a8ac6f0` | 4,000 peers | 6 | 0 | none |
+| `bec100c` | 240 peers | 134 | 2 | one retained tally unreadable; see below |
+| `1e35b49` | 240 peers, with joins, removals, learners and averaged probes | 152 | 0 | one false report; see below |
+| `1e35b49` | three soaks | 348, 343, 358 | 0 | none |
+| `2c766c7` | 4,000 peers | 6 | 0 | none |
+| `b099d3c` | 240 peers, with the bridge in the learners too | 156 | 1 | none |
+| `b099d3c` | three soaks | 367, 354, 373 | 2 | none |
+| `62b9cc1` | 240 peers | 148 | 1 | one reported, at a documented limit; see below |
+| `62b9cc1` | three soaks | 352, 341, 363 | 6 | none |
+| `62b9cc1` | 4,000 peers | 6 | 0 | none |
 
-A run of 4,000 peers on `bec100c` was ready after 53 s, but was ended before any vote for lack of time.
+Runs on `520f3e9` and `1baddb9` were stopped early, because a seed had failed and a fix followed.
 
-The first fault schedule was weaker than expected: losing whole sites caused no abort. The second run
-added the loss of most of one cell. In that run, no wiped peer happened to vote twice in one round, so
-the third held a round below its quorum and wiped a site that had voted.
+Twice the fault schedule was weaker than expected. Losing whole sites causes no abort, and neither did
+1,049 rounds of random kills, pauses and partitions. The soak now kills two thirds of a cell, and the test
+on separate machines wipes over 20% of the peers at once.
 
-That last step produced the violation. Round 100 was decided while one site was down, and the wipe took
-half of the remaining 160 peers, three minutes later and so before background repair starts. The likely
-cause, not verified on the disks, is a vote with under half of its fragments left. Rounds 101 to 104 had
-160 participants too and stayed readable. The run was not repeated. A round that is decided during an
-outage has less margin than "30% of the registered peers" suggests.
+## The unreadable tally
+
+On `bec100c`, round 100 ran while one site was down, and another site was wiped three minutes later. The
+disks were not kept, so the cause comes from the history and from the simulator, with the same roster and
+100 probes (a seed has at most 16, which caps the slices and hides this).
+
+The round's record has the same 43 tally parts as the rounds before it: its layout still listed the 80
+absent peers. So 56 and 51 of each cell's 81 holders stored all fragments, many of them two. In the
+simulator, the wipe leaves 38 fragments of a vote that needs 39, and the read fails.
+
+The wipe took 80 of 240 peers, and the promise is for 30%, or 72; the first 72 of them leave 41 fragments.
+So the step was outside the promise. It is replaced by one at the bound: after the same outage, wipes and
+removals take exactly 72 peers, and every retained tally must be read. The rule is unchanged.
+
+Counting fragments for other losses of exactly 72 peers (1,000 draws each, simulated) found a real gap:
+
+| peers down during the round | unreadable after a random loss | after a loss among the equally fast inbound peers |
+| ---: | ---: | ---: |
+| 0 | 0 | 4% |
+| 24 | 0 | 12% |
+| 80 | 0 | 20% |
+
+The code allowed each cell only its mean share of the loss. `565ca6f` adds a margin for the variance, and
+starts repair earlier. A vote then needs 30 fragments, the wipe of the site leaves 41, and the last column
+becomes 0, 0 and 0.3%, and 0 once repair has run. The parity has a price: at 4,000 peers with this roster,
+the mean upload went from 79 to 120 KB (other changes lie between the two commits).
+
+## Rules that were changed after they fired
+
+`storage_error_missing` named one peer on a full disk. It had been removed, so it had nothing to write. A
+removed peer is now exempt from that rule, but not from `acknowledged_on_full_disk`.
+
+`counted_vote_refused` fired once on `62b9cc1`. A learner had lost its disk and its checkpoint, repeated
+its vote of round 1 during round 129, and got 409 `round_closed`. The guarantees already listed that limit,
+and the rule lacked it. It now has exactly that exception, and the same history was checked again. The
+answer is still misleading, since the vote was counted; 410 `expired` would be true.
+
+## Bugs that the simulation and the workload matrix found meanwhile
+
+| commit | found by | bug |
+| --- | --- | --- |
+| `a6f7f63` | seed 3536 | A peer suspected itself, and two peers never caught up. |
+| `2c766c7` | seeds 11187 and 17442 | A refused batch of removals blocked a join. |
+| `2c766c7` | seed 14553; seeds 12759 and 13284 never ended | With blocked proposers, each level of forwarders multiplied the cells' reports. |
+| `2c766c7` | `split_at_quorum`, 5 peers, seed 3 | It passed, but a round took 224 s. A 256 kbit/s holder answered each retransmitted request in full, and queued 4.2 MB in 50 s. The earlier repair of `565ca6f` caused much of that. |
+| `ee7dcf7`, `520f3e9` | seeds 12003 and 12938; 16835 | A report of a lost vote counted for 6 s and was repeated every 8 s, so the abort, which needs 6 s without a gap, never came. |
+| `ee7dcf7` | seed 12562 | Two peers lost their disks in turn, and old labels with them: a peer is `ready` before it has fetched them all. |
+| `ee7dcf7` | seed 13961 | The simulator's own: removals took effect during a read that it had judged possible. |
+| `1baddb9` | seed 16510 | Two proposals were equal but ordered a map differently, so their hashes differed. The proposer kept the wrong one, and committed the same abort 39 times without applying it. |
+| `62b9cc1` | seed 21584, of 20,000 seeds that no fix had seen | Two outbound-only voters of a cell without holders report each other as unreachable. With a bare quorum, the proposer then takes itself for a minority and recomputes nothing. Only the tally timeout, after 300 s, aborts the attempt. Not fixed in that commit. |
+
+The slow seeds and the slow round reported no failure, so read the times of a run as well as its verdict. All four seeds of
+`ee7dcf7` passed on the next commit with their causes still in place, because any change to the protocol
+changes what a seed runs. So diagnose a failed seed on the commit where it failed.
+
+## Second reading of changed tests
+
+- **A vector acknowledged after a wipe, with 6 peers in place of 5.** As strict: it fails when its fix is
+  removed.
+- **Partial partitions, "a quorum is counted".** Enough for the promises, but looser than the product. In
+  all 22 cases only the isolated peer was missing, and its one neighbor if it led the cell. The tests
+  now assert exactly that.
+- **The simulator's bound on rollbacks, and its repeated recovery phase.** As strict. Applied alone to
+  `ee7dcf7`, they make seeds 12562 and 13961 pass, and seed 12938 still fails.
+- **No substitutes without a quorum.** The rewritten test asserted only a flag, where the first had bounded
+  the rebuilds after the heal. It has a bound again.
 
 ## Other observations
 
+- Removed peers kept dialling: 12 of them caused 21,000 warnings in 13 minutes (`1e35b49`).
 - With 140 peers reachable and a quorum of 144, but enough votes admitted, the status gives the reason
   "the votes are being tallied and the result decided" for the whole outage (`a8ac6f0`, `bec100c`).
 - Just after a site lost power, one healthy outbound-only peer got `round_closed` for a vote submitted

@@ -6,9 +6,8 @@ from itertools import pairwise
 
 from benchmarks.hosts.api import NO_REPLY
 from benchmarks.hosts.history import History
-from benchmarks.hosts.safety import Violations
+from benchmarks.hosts.safety import RETAINED_ROUND_COUNT, Violations
 
-RETAINED_ROUND_COUNT = 100
 SHUTDOWN_SECONDS = 2.0  # between the death of a peer, and its mark or the death of its client
 UNAVAILABLE_KINDS = ("down", "cut_off", "disk_full", "paused")
 DOCUMENTED_ERRORS = {

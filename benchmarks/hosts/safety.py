@@ -19,6 +19,7 @@ from benchmarks.hosts.votes import compute_vector_digest, extend_chain
 Violations = Iterator[tuple[str, str]]
 
 CLOCK_TOLERANCE_SECONDS = 0.25  # between the history clocks of two hosts
+RETAINED_ROUND_COUNT = 100
 THREAD_COUNT = 4
 
 
@@ -83,7 +84,8 @@ def check_acknowledgements(history: History) -> Violations:
         if not is_aborted and not (attempt == record["attempt"] and is_counted(history, exchange)):
             yield "acknowledged_vote_lost", exchange.describe_request()
     for exchange in history.select_replies("vote", 409):
-        if exchange.body["code"] == "round_closed" and is_counted(history, exchange):
+        is_refused = exchange.body["code"] == "round_closed" and is_counted(history, exchange)
+        if is_refused and not _is_forgotten(history, exchange):
             yield "counted_vote_refused", exchange.describe_request()
     for round_number, record in history.records.items():
         attempts = [entry["attempt"] for entry in record["aborted_attempts"] if entry["reason"]]
@@ -93,6 +95,18 @@ def check_acknowledgements(history: History) -> Violations:
 
 def is_counted(history: History, vote: Exchange) -> bool:
     return history.counted_variants.get(vote.round, {}).get(vote.peer) == vote.variant
+
+
+def _is_forgotten(history: History, vote: Exchange) -> bool:
+    """No peer knows a counted vector once its round has expired and its voter has lost its disk."""
+    expiry_time = history.final_times.get(vote.round + RETAINED_ROUND_COUNT, math.inf)
+    submit_time = history.submissions[vote.round, vote.peer][0].request_time
+    return expiry_time < vote.reply_time and any(
+        fault.peer == vote.peer
+        and fault.kind in ("wipe", "rollback")
+        and submit_time < fault.begin_time < vote.reply_time
+        for fault in history.faults
+    )
 
 
 def check_order(history: History) -> Violations:
