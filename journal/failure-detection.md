@@ -67,3 +67,7 @@ not seen the minority, and can allow substitutes at once. A first regression tes
 be rebuilt after a heal, and failed on that in one of three seeds. It now asserts the rule, that sides
 without a quorum ask for no substitute, and a bound on the rebuilds. A second reader judged it less
 strict than the first; only runs on real processes guard against the collapse itself.
+
+Since 0fa32ac, one of its three seeds exceeds that bound: 1,495 requests against 1,152. Some proposer
+allows substitutes right after the heal; whether it is again a backup that has just started was not
+traced. The bound is unchanged, and the case is marked as an expected failure until the cause is fixed.
