@@ -41,6 +41,8 @@ code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and
 | `62b9cc1` | 240 peers | 148 | 1 | one reported, at a documented limit; see below |
 | `62b9cc1` | three soaks | 352, 341, 363 | 6 | none |
 | `62b9cc1` | 4,000 peers | 6 | 0 | none |
+| `0fa32ac` | 240 peers | 136 | 1 | none |
+| `0fa32ac` | three soaks | 349, 342, 372 | 2 | none |
 
 Runs on `520f3e9` and `1baddb9` were stopped early, because a seed had failed and a fix followed.
 
@@ -83,7 +85,8 @@ removed peer is now exempt from that rule, but not from `acknowledged_on_full_di
 `counted_vote_refused` fired once on `62b9cc1`. A learner had lost its disk and its checkpoint, repeated
 its vote of round 1 during round 129, and got 409 `round_closed`. The guarantees already listed that limit,
 and the rule lacked it. It now has exactly that exception, and the same history was checked again. The
-answer is still misleading, since the vote was counted; 410 `expired` would be true.
+answer is still misleading, since the vote was counted; 410 `expired` would be true. A second reader
+accepted the exception. The run on `0fa32ac` did not need it.
 
 ## Bugs that the simulation and the workload matrix found meanwhile
 
@@ -97,7 +100,7 @@ answer is still misleading, since the vote was counted; 410 `expired` would be t
 | `ee7dcf7` | seed 12562 | Two peers lost their disks in turn, and old labels with them: a peer is `ready` before it has fetched them all. |
 | `ee7dcf7` | seed 13961 | The simulator's own: removals took effect during a read that it had judged possible. |
 | `1baddb9` | seed 16510 | Two proposals were equal but ordered a map differently, so their hashes differed. The proposer kept the wrong one, and committed the same abort 39 times without applying it. |
-| `62b9cc1` | seed 21584, of 20,000 seeds that no fix had seen | Two outbound-only voters of a cell without holders report each other as unreachable. With a bare quorum, the proposer then takes itself for a minority and recomputes nothing. Only the tally timeout, after 300 s, aborts the attempt. Not fixed in that commit. |
+| `62b9cc1` | seed 21584, of 20,000 seeds that no fix had seen | Two outbound-only voters of a cell without holders report each other as unreachable. With a bare quorum, the proposer then takes itself for a minority and recomputes nothing. Only the tally timeout, after 300 s, aborts the attempt. `0fa32ac` fixes it, and passes seeds 0 to 39,999; all of them had been run before. |
 
 The slow seeds and the slow round reported no failure, so read the times of a run as well as its verdict. All four seeds of
 `ee7dcf7` passed on the next commit with their causes still in place, because any change to the protocol
