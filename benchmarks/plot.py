@@ -79,14 +79,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results_file", type=Path)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--commit", help="the tallynet runs to plot, as given to speed.py")
+    parser.add_argument(
+        "--commit", nargs="+", default=[None], help="the tallynet runs, as given to speed.py"
+    )
     arguments = parser.parse_args()
     records = [
         record
         for record in map(json.loads, arguments.results_file.read_text().splitlines())
         if record["workload"] == "keyboard"
         and record["passed"]
-        and (record["system"] != "tallynet" or record["commit"] == arguments.commit)
+        and (record["system"] != "tallynet" or record["commit"] in arguments.commit)
     ]
     if not any(record["system"] == "tallynet" for record in records):
         parser.error(f"results_file has no passed keyboard run with --commit {arguments.commit}")

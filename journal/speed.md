@@ -11,8 +11,8 @@ baseline.md those of the baseline commit.
 | Harness | 0.4 s to send 1,000 PUTs, and about 0.3 s to read 1,000 label vectors; the baselines pay neither | + 0.7 s |
 | CPU | 1,000 peers × 60 to 75 ms / 32 cores, mostly in phases that cannot overlap the links' delays | 1.9 to 2.3 s |
 
-At 100 processes the measured p99 is 1.5 to 1.6 s: the link roofline. At 1,000 the shared cores add
-about 2 s. Real phones do not share cores.
+At 100 processes the measured p99 is 1.3 to 1.4 s: the links' limit. At 1,000 the shared cores and the
+harness add 1.5 to 3 s, depending on the host. Real phones do not share cores.
 
 ## Profile
 
@@ -62,13 +62,41 @@ baseline's rounds took 2.2 s, and at 100 peers the changes together give 1.5 to 
 1,000 peers took 66 to 68 s to become ready, nearly all in imports, because the environment had no
 bytecode. With bytecode compiled at installation they take 23 to 38 s.
 
+## Gain over the baseline commit
+
+Three alternating runs on one machine, rounds 3 to 6. The baseline's first run overloaded the link
+emulator and is left out.
+
+| | `d6ff1d6` | `520f3e9` | ratio of medians |
+| --- | --- | --- | --- |
+| p99, s | 4.70–6.22 | 3.72–4.72 | 0.75 |
+| p99 of round 1, s | 8.0, 9.4 | 5.5, 5.5, 6.0 | 0.63 |
+| CPU, ms | 90–124 | 65–76 | 0.68 |
+| mean peak PSS, MB | 48.6 | 35.9 | 0.74 |
+| mean upload, KB | 68–71 | 73–76 | 1.07 |
+| upload of thin peers, KB | 17–18 | 4.5–7.0 | 0.30 |
+| worst upload, KB | 383–451 | 244–263 | 0.58 |
+
+Hosts differ more than most changes do. On an earlier machine the baseline took 4.38 s and 68 to
+81 ms, and `a8ac6f0` took 0.87 of its time. Only ratios from one machine compare.
+
+## What remains of each miss
+
+The final commit was not profiled; the parts are from the entries named.
+
+| miss | what remains |
+| --- | --- |
+| p99 and CPU | Coding is about 10 ms (codec.md). The runtime is about 20 ms at 60 peers, mostly wake-ups on cold caches and fsyncs (runtime-cost.md). At 1,000 peers a slow round has more ticks and commits, which slow it further. The same code takes 36 ms at 100 peers. |
+| Mean upload of `random_votes` | Parity and the incompressible labels. The target and the durability promise exclude each other (code-rate.md). |
+| Worst download of `random_votes` | 1% over, in round 1 only. Not profiled. |
+| `mass_dropout`, round 1 | Its votes do not compress, and `random_votes` takes 11.4 s in round 1 without a fault. The other 8 s are not profiled. |
+| `cell_leader_killed`, all votes acknowledged | 13.4 s more, against 0.4 s on `bec100c`: a regression, seen in one run and not diagnosed. Acknowledgements took the usual 2 s, and p50 and p99 are equal, so the whole fleet waited after admission. |
+| `wrong_hints` | The worst upload in rounds 3 and 4 fell from 1.1 MB to 0.35 MB (link-rates.md), but the p99 did not. The slowest acknowledgements take 3.4 to 4.1 s against 1.9 s. Not diagnosed. |
+
 ## Not tried
 
-- One pass of the entropy coder's set-up over all slices, and one call for all of a holder's slices.
-  At most 15 ms are at stake.
-- Not encoding a thin voter's slices unless they are needed: 1.7 ms.
-- A smaller HTTP server. aiohttp is also 10 MB of the 47 MB.
-- A higher code rate for incompressible votes, which miss their byte target because of parity.
+- Fewer timers: a tick of 1 s, or doubling a holder's `batch_delay` after each partial report.
+- Delta uploads for 1 Mbit/s voters: 3.9 KB against 18.7 KB, for about 5.5 ms.
 
 ## Memory over many rounds
 
@@ -76,4 +104,4 @@ On a8ac6f0 the mean PSS of 20 peers rose from 47 MB in round 10 to 68 MB in roun
 an ended attempt are reference cycles with few objects and large arrays, so the collector's
 thresholds, which count objects, were rarely reached. The driver now collects 0.8 s after each final
 round. With 3 peers, the mean anonymous memory in rounds 10, 50, 100, 150 and 200 was 51, 70, 79, 81
-and 82 MB before, and 53, 52, 52, 52 and 52 MB after. Its CPU cost at 1,000 peers is not measured.
+and 82 MB before, and 53, 52, 52, 52 and 52 MB after. A collection costs 1.4 ms (runtime-cost.md).
