@@ -13,7 +13,7 @@ from tallynet.cluster.documents import write_document
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.decision import Abort, Decision, compute_tally_digest
+from tallynet.protocol.chain.decision import Abort, Decision, compute_tally_digest
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import AbortedAttempt
 from tallynet.protocol.serialization import decode_value, encode_value

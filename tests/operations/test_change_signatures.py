@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Accept, Ballot
 from tallynet.consensus.peer_set import NO_PEERS
-from tallynet.protocol import change_verifier, messages
-from tallynet.protocol.change_verifier import CHANGES_PER_STEP
-from tallynet.protocol.decision import Abort, Decision, Proposal
+from tallynet.protocol import messages
+from tallynet.protocol.chain.decision import Abort, Decision, Proposal
 from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.marks import Mark
+from tallynet.protocol.membership import change_verifier
+from tallynet.protocol.membership.change_verifier import CHANGES_PER_STEP
+from tallynet.protocol.membership.signatures import sign_change, verify_change
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
-from tallynet.protocol.signatures import sign_change, verify_change
 from tallynet.runtime.keys import generate_operator_key
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation

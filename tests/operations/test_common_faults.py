@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 
 from tallynet.protocol import messages
-from tallynet.protocol.catch_up import DECISIONS_PER_PAGE
-from tallynet.protocol.decision import Bootstrap
+from tallynet.protocol.chain.decision import Bootstrap
 from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.recovery.catch_up import DECISIONS_PER_PAGE
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.runtime import processes

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from tallynet.protocol import messages
-from tallynet.protocol.cell_log import get_vote_id
+from tallynet.protocol.admission.cell_log import get_vote_id
 from tallynet.protocol.marks import Mark
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member

@@ -10,8 +10,8 @@ from tallynet.cluster.enrollment import JoinRequest, create_request, install_cer
 from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
-from tallynet.protocol import membership
-from tallynet.protocol.decision import Decision
+from tallynet.protocol.chain.decision import Decision
+from tallynet.protocol.membership import agent
 from tallynet.protocol.serialization import decode_value
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
@@ -111,7 +111,7 @@ def test_thousands_of_certificates_are_signed_and_revoked(create_running_cluster
 
 
 def test_joins_above_the_limit_follow_in_later_decisions(monkeypatch):
-    monkeypatch.setattr(membership, "MAX_JOINS_PER_DECISION", 3)
+    monkeypatch.setattr(agent, "MAX_JOINS_PER_DECISION", 3)
     simulation = start_network(5)
 
     join_peers(simulation, 8)

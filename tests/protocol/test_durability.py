@@ -5,9 +5,9 @@ from random import Random
 import pytest
 
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.layout import Layout
-from tallynet.protocol.partition import Partition
-from tallynet.protocol.registry import Registry
+from tallynet.protocol.membership.registry import Registry
+from tallynet.protocol.topology.layout import Layout
+from tallynet.protocol.topology.partition import Partition
 
 UPLINK_MIXES = [[0], [256, 5_000, 5_000, 5_000], [256] * 2 + [1_000] * 5 + [5_000] * 3]
 

@@ -14,8 +14,8 @@ from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.messages import decode_messages, encode_messages
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.serialization import RemoteProtocolError
+from tallynet.protocol.submission.voter import Vote
 from tallynet.protocol.timing import Timing
-from tallynet.protocol.voter import Vote
 from tallynet.simulation.storage import Storage
 from tallynet.tally.vector import compute_vector_digest
 

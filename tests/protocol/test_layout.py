@@ -6,12 +6,12 @@ from random import Random
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.delegation import assign_delegates
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.layout import Layout
-from tallynet.protocol.partition import Partition
-from tallynet.protocol.registry import Registry
-from tallynet.protocol.task_graph import Task, TaskGraph, TaskKind
+from tallynet.protocol.membership.registry import Registry
+from tallynet.protocol.submission.delegation import assign_delegates
+from tallynet.protocol.tallying.task_graph import Task, TaskGraph, TaskKind
+from tallynet.protocol.topology.layout import Layout
+from tallynet.protocol.topology.partition import Partition
 
 DEFAULT_SETTINGS = Settings()
 UPLINKS_KBPS = [256] * 2 + [1_000] * 5 + [5_000] * 3

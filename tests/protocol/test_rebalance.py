@@ -1,11 +1,11 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.chain.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.disk import Disk
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.protocol.history import History
-from tallynet.protocol.rebalance import plan_rebalance
+from tallynet.protocol.topology.rebalance import plan_rebalance
 from tallynet.simulation.storage import Storage
 
 FINAL = Final(PeerSet(), b"", b"", ())

@@ -13,7 +13,7 @@ import scipy.sparse
 from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.signatures import sign_change
+from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import MAX_HEADER_BYTES

@@ -10,18 +10,18 @@ from types import CodeType
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.quorum import QuorumRule
-from tallynet.protocol.acceptors import DurableAcceptor
-from tallynet.protocol.cell_leader import CellLeader
-from tallynet.protocol.cell_log import CellState
+from tallynet.protocol.admission.cell_leader import CellLeader
+from tallynet.protocol.admission.cell_log import CellState
+from tallynet.protocol.admission.dispersal_tracker import DispersalTracker
+from tallynet.protocol.admission.holder import Holder
 from tallynet.protocol.context import Retries
-from tallynet.protocol.dispersal_tracker import DispersalTracker
-from tallynet.protocol.freshness import Freshness
-from tallynet.protocol.holder import Holder
-from tallynet.protocol.layout import build_layout
-from tallynet.protocol.proposer import Proposer
-from tallynet.protocol.registry import Registry
-from tallynet.protocol.task_output import combine_inputs
-from tallynet.protocol.voter import Voter
+from tallynet.protocol.deciding.proposer import Proposer
+from tallynet.protocol.membership.registry import Registry
+from tallynet.protocol.recovery.freshness import Freshness
+from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.submission.voter import Voter
+from tallynet.protocol.tallying.task_output import combine_inputs
+from tallynet.protocol.topology.layout import build_layout
 from tallynet.simulation.scenario import Fault, Scenario
 
 

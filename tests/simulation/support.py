@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from tallynet.protocol.decision import Abort
+from tallynet.protocol.chain.decision import Abort
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.scenario import Scenario, build_member

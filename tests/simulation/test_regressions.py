@@ -7,12 +7,12 @@ from msgspec import structs
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import messages
-from tallynet.protocol.cell_log import get_vote_id
-from tallynet.protocol.decision import Abort, Decision, Proposal
+from tallynet.protocol.admission.cell_log import get_vote_id
+from tallynet.protocol.chain.decision import Abort, Decision, Proposal
+from tallynet.protocol.closing.supervisor import Supervisor
 from tallynet.protocol.interface import Table
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.serialization import encode_value
-from tallynet.protocol.supervisor import Supervisor
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member

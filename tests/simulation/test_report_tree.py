@@ -5,8 +5,8 @@ from collections import defaultdict
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.closing.router import Router
 from tallynet.protocol.messages import CellReport, Directive
-from tallynet.protocol.router import Router
 from tallynet.simulation.network import Cut
 from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
 

@@ -8,15 +8,15 @@ from msgspec import structs
 
 from tallynet.consensus.messages import Log, Reply
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol import layout
+from tallynet.protocol.chain.decision import Abort, Decision, Proposal
 from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
-from tallynet.protocol.decision import Abort, Decision, Proposal
 from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages import FragmentsRequest, RelayReply, TaskRequest, TaskResult
 from tallynet.protocol.serialization import RemoteProtocolError, encode_value
-from tallynet.protocol.talliers import MAX_FINISHED_HEIGHT_COUNT
+from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.tallying.talliers import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.protocol.timing import Timing
-from tallynet.protocol.voter import Vote
+from tallynet.protocol.topology import layout
 from tallynet.simulation.network import Cut
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member

@@ -5,8 +5,8 @@ import pytest
 from tallynet.consensus.messages import Accept, Ballot
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol import messages
-from tallynet.protocol.cell_log import get_vote_id
-from tallynet.protocol.decision import Decision, Final, Proposal
+from tallynet.protocol.admission.cell_log import get_vote_id
+from tallynet.protocol.chain.decision import Decision, Final, Proposal
 from tallynet.protocol.interface import Table
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.serialization import encode_value

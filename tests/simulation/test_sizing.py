@@ -10,10 +10,10 @@ import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.main import main
-from tallynet.protocol import history
+from tallynet.protocol.chain import history
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages import Pong
-from tallynet.protocol.voter import Vote
+from tallynet.protocol.submission.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.scheduler import Scheduler
 from tallynet.simulation.sizing import cpu

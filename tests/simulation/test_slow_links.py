@@ -3,9 +3,9 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol import catch_up
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import HistoryPage, RelayChunk
+from tallynet.protocol.recovery import catch_up
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.network import Cut
 from tests.simulation.support import (

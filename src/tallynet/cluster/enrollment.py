@@ -11,7 +11,7 @@ from tallynet.cluster.documents import read_document, stage_directory, write_doc
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.signatures import verify_change
+from tallynet.protocol.membership.signatures import verify_change
 from tallynet.runtime.directory import (
     CONFIG_NAME,
     CONTACTS_NAME,

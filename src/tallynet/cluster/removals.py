@@ -3,7 +3,7 @@
 import contextlib
 
 from tallynet.client import Client, ClientError
-from tallynet.protocol.decision import BOOTSTRAP_HEIGHT, Decision
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Decision
 from tallynet.protocol.serialization import decode_value
 
 

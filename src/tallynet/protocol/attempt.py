@@ -4,23 +4,23 @@ from collections.abc import Callable
 from typing import Any
 
 from tallynet.protocol import messages
-from tallynet.protocol.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
-from tallynet.protocol.carry import Carrier
-from tallynet.protocol.cell_leader import CellLeader
+from tallynet.protocol.admission.cell_leader import CellLeader
+from tallynet.protocol.admission.holder import Holder
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.closing.router import Router
 from tallynet.protocol.context import Context, Retries
-from tallynet.protocol.decision import BOOTSTRAP_HEIGHT
-from tallynet.protocol.disperser import Disperser
-from tallynet.protocol.freshness import Freshness
-from tallynet.protocol.holder import Holder
-from tallynet.protocol.labels import LabelStore
-from tallynet.protocol.layout import Cell
-from tallynet.protocol.proposer import Proposer
-from tallynet.protocol.relay import Relay
-from tallynet.protocol.router import Router
-from tallynet.protocol.talliers import Talliers
-from tallynet.protocol.upload_bases import UploadBases
-from tallynet.protocol.uploader import Uploader
-from tallynet.protocol.voter import Voter
+from tallynet.protocol.deciding.proposer import Proposer
+from tallynet.protocol.deciding.relay import Relay
+from tallynet.protocol.recovery.carry import Carrier
+from tallynet.protocol.recovery.freshness import Freshness
+from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
+from tallynet.protocol.submission.disperser import Disperser
+from tallynet.protocol.submission.upload_bases import UploadBases
+from tallynet.protocol.submission.uploader import Uploader
+from tallynet.protocol.submission.voter import Voter
+from tallynet.protocol.tallying.talliers import Talliers
+from tallynet.protocol.topology.layout import Cell
 
 
 class Attempt:

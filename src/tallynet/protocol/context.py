@@ -6,14 +6,14 @@ from collections import Counter, deque
 from collections.abc import Hashable
 from typing import NamedTuple
 
-from tallynet.protocol.change_verifier import ChangeVerifier
-from tallynet.protocol.decision import BOOTSTRAP_HEIGHT
-from tallynet.protocol.detector import FailureDetector
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.disk import Disk
 from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.interface import Effects
 from tallynet.protocol.marks import Mark
+from tallynet.protocol.membership.change_verifier import ChangeVerifier
 from tallynet.protocol.messages import Message
+from tallynet.protocol.recovery.detector import FailureDetector
 from tallynet.protocol.timing import Timing
 
 # Under overload, suspicions come and go. A message that has changed its destination this often in a

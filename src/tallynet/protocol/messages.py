@@ -13,12 +13,12 @@ from msgspec import Meta, Struct
 
 from tallynet.consensus.messages import Ballot, Natural, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
-from tallynet.protocol.cell_log import Admissions, VoteId
-from tallynet.protocol.decision import Decision, Uplinks
+from tallynet.protocol.admission.cell_log import Admissions, VoteId
+from tallynet.protocol.chain.decision import Decision, Uplinks
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import Progress
 from tallynet.protocol.serialization import BoundedDecoder, encode_value
-from tallynet.protocol.task_graph import Edge
+from tallynet.protocol.tallying.task_graph import Edge
 
 WIRE_VERSION = 1
 LARGE_FRAME_BYTES = 3_000

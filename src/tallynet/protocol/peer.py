@@ -11,15 +11,16 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from tallynet.protocol import messages
+from tallynet.protocol.admission.cell_log import combine_coverage, get_vote_id
 from tallynet.protocol.attempt import Attempt
-from tallynet.protocol.catch_up import CatchUp
-from tallynet.protocol.cell_log import combine_coverage, get_vote_id
+from tallynet.protocol.chain.decision import Decision, Final
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.records import build_current_record, build_final_record
+from tallynet.protocol.closing.router import forward_answer
 from tallynet.protocol.context import Context
-from tallynet.protocol.decision import Decision, Final
 from tallynet.protocol.disk import Disk
-from tallynet.protocol.freshness import Freshness
 from tallynet.protocol.genesis import Genesis, Member, Removal
-from tallynet.protocol.history import History
 from tallynet.protocol.interface import (
     Effects,
     Key,
@@ -31,19 +32,18 @@ from tallynet.protocol.interface import (
     VoteResult,
     VoteState,
 )
-from tallynet.protocol.labels import LabelStore
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.membership import MembershipAgent
-from tallynet.protocol.records import build_current_record, build_final_record
-from tallynet.protocol.registry import Registry
-from tallynet.protocol.repair import Repair
-from tallynet.protocol.router import forward_answer
+from tallynet.protocol.membership.agent import MembershipAgent
+from tallynet.protocol.membership.registry import Registry
+from tallynet.protocol.recovery.catch_up import CatchUp
+from tallynet.protocol.recovery.freshness import Freshness
+from tallynet.protocol.recovery.repair import Repair
 from tallynet.protocol.serialization import RemoteProtocolError
-from tallynet.protocol.talliers import Talliers
+from tallynet.protocol.submission.upload_bases import UploadBases
+from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.tallying.talliers import Talliers
 from tallynet.protocol.timing import Timing
-from tallynet.protocol.uplink_meter import UplinkMeter
-from tallynet.protocol.upload_bases import UploadBases
-from tallynet.protocol.voter import Vote
+from tallynet.protocol.topology.uplink_meter import UplinkMeter
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import Vector
 

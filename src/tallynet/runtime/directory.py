@@ -14,7 +14,7 @@ from msgspec import Meta, Struct
 from tallynet.errors import OperatorError
 from tallynet.protocol.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.signatures import verify_change
+from tallynet.protocol.membership.signatures import verify_change
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
 from tallynet.runtime.keys import derive_peer_public_key

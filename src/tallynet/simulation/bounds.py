@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.decision import BOOTSTRAP_HEIGHT, Final
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Final
 from tallynet.protocol.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.serialization import decode_value

@@ -6,10 +6,10 @@ from typing import Any
 
 from tallynet.consensus.messages import NO_BALLOT, Reply
 from tallynet.protocol import messages
-from tallynet.protocol.acceptors import CELL_LOG, FLEET_LOG
-from tallynet.protocol.cell_log import Admissions, VoteId, compute_coverage
-from tallynet.protocol.decision import Decision, Final
+from tallynet.protocol.admission.cell_log import Admissions, VoteId, compute_coverage
+from tallynet.protocol.chain.decision import Decision, Final
 from tallynet.protocol.interface import Table, WriteBatch
+from tallynet.protocol.replication.acceptors import CELL_LOG, FLEET_LOG
 from tallynet.protocol.serialization import decode_value
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.ledger import Ledger

@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Log
-from tallynet.protocol.acceptors import CELL_LOG
-from tallynet.protocol.cell_log import Admissions, CellEntry, VoteId, compute_coverage
-from tallynet.protocol.decision import Proposal
+from tallynet.protocol.admission.cell_log import Admissions, CellEntry, VoteId, compute_coverage
+from tallynet.protocol.chain.decision import Proposal
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages import Fragment
+from tallynet.protocol.replication.acceptors import CELL_LOG
 from tallynet.protocol.serialization import decode_value
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Hooks, Process

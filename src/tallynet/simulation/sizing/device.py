@@ -10,8 +10,8 @@ from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.interface import Table, VoteState, WriteBatch
 from tallynet.protocol.messages import Message, decode_messages, encode_frames
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.submission.voter import Vote
 from tallynet.protocol.timing import Timing
-from tallynet.protocol.voter import Vote
 from tallynet.simulation.node import TIMER_RESOLUTION_SECONDS
 from tallynet.simulation.sizing import cpu
 from tallynet.simulation.sizing.link import Link

@@ -8,7 +8,7 @@ import numpy as np
 
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.interface import Table, WriteBatch
-from tallynet.protocol.voter import Vote
+from tallynet.protocol.submission.voter import Vote
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.sizing.checks import check_round
 from tallynet.simulation.sizing.cpu import CpuMeter

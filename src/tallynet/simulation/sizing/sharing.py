@@ -5,17 +5,13 @@ from contextlib import ExitStack, contextmanager
 from typing import Any
 from unittest import mock
 
-from tallynet.protocol import (
-    acceptors,
-    disperser,
-    history,
-    labels,
-    rebalance,
-    restorer,
-    upload_bases,
-)
-from tallynet.protocol.chunked_request import ChunkedRequest
+from tallynet.protocol.chain import history, labels
+from tallynet.protocol.deciding.chunked_request import ChunkedRequest
 from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.recovery import restorer
+from tallynet.protocol.replication import acceptors
+from tallynet.protocol.submission import disperser, upload_bases
+from tallynet.protocol.topology import rebalance
 from tallynet.simulation.sizing.cpu import CpuMeter
 from tallynet.tally.codec import VectorCodec
 

@@ -1,0 +1,149 @@
+"""Runs the leader's side of the cell's log: ballots, retransmission and commits."""
+
+import math
+from collections.abc import Callable
+
+from tallynet.consensus.leader import Leader
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.admission.cell_log import (
+    Admissions,
+    CellEntry,
+    CellState,
+    check_entries,
+    compute_entry_hash,
+)
+from tallynet.protocol.context import Context, Retries
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import CellAppend, CellClosed, CellReply, CellRequest, Message
+from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.replication.ballots import Ballots
+from tallynet.protocol.serialization import encode_value
+from tallynet.protocol.topology.layout import Cell
+
+
+class CellReplicator:
+    def __init__(
+        self,
+        context: Context,
+        height: int,
+        cell: Cell,
+        acceptor: DurableAcceptor,
+        on_commit: Callable[[Admissions], None],
+    ) -> None:
+        self.committed = CellState()
+        self.proposed: CellState | None = None  # the state after all entries; None before phase 1
+        self._context = context
+        self._height = height
+        self._cell = cell
+        self._acceptor = acceptor
+        self._on_commit = on_commit
+        self._leader: Leader | None = None
+        self._ballots = Ballots(context)
+        self._applied_length = 0
+        self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
+        self._retries = Retries(context)
+        self._append_time = -math.inf
+
+    @property
+    def is_blocked(self) -> bool:
+        leader = self._leader
+        return leader is not None and leader.is_blocked(self._context.detector.suspected)
+
+    def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
+        """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
+        leader = self._leader
+        assert leader is not None and self.proposed is not None
+        start, encoded_entry = len(leader.entries), encode_value(entry)
+        self.proposed.apply_entry(encoded_entry)
+        leader.append_entry(encoded_entry)
+        voters = PeerSet.from_indices(entry.admissions)
+        entry_hash = compute_entry_hash(encoded_entry)
+        append = CellAppend(self._height, leader.ballot, start, voters, entry.is_close, entry_hash)
+        self._send_to_holders(append, informed_holders)
+        self._broadcast_request(leader.build_accept(start), skipped=informed_holders)
+
+    def confirm_ballot(self, holders: list[int]) -> None:
+        """Send an empty Accept, which each of `holders` either promises or refuses.
+
+        A holder sends its receipts to the leader of the ballot that it has promised. Without this,
+        a leader that has nothing to append never learns of a higher ballot or a lost promise.
+        """
+        assert self._leader is not None
+        message = CellRequest(self._height, self._leader.build_accept(len(self._leader.entries)))
+        for holder in holders:
+            self._context.send_message(holder, message)
+
+    def stop_leading(self) -> None:
+        self._leader, self.proposed = None, None
+
+    def handle_reply(self, sender: int, message: CellReply) -> None:
+        leader, reply, context = self._leader, message.reply, self._context
+        if leader is None or reply.ballot != leader.ballot:
+            return
+        if reply.newer_log is not None:
+            check_entries(reply.newer_log.entries, self._cell.voters)
+        leader.handle_reply(reply)
+        if leader.higher_ballot is not None:
+            context.count_mark(Mark.CELL_LEADER_PREEMPTED)
+            self._ballots.handle_preemption(leader.higher_ballot)
+            self.stop_leading()
+        else:
+            self._lengths[sender] = reply.length
+            self._check_quorums(leader)
+
+    def check_timeouts(self) -> None:
+        """Lead: start a ballot if there is none, and repeat what holders have not answered."""
+        context, leader = self._context, self._leader
+        if leader is None:
+            if context.wait_until(self._ballots.start_time):
+                self._start_ballot()
+            return
+        self._check_quorums(leader)
+        if context.now < self._append_time + context.timing.retry_delay:
+            return
+        for holder in self._cell.holders:
+            length = self._lengths.get(holder)
+            if length == len(leader.entries) or not context.detector.watch_peer(holder):
+                continue
+            if self._retries.claim_send(holder, holder):
+                request: Request = leader.prepare
+                if leader.entries:
+                    context.count_mark(Mark.CELL_LOG_RESENT)
+                    request = leader.build_accept(length or 0)
+                context.send_message(holder, CellRequest(self._height, request))
+
+    def _start_ballot(self) -> None:
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
+        self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
+        self._broadcast_request(self._leader.prepare)
+
+    def _broadcast_request(self, request: Request, skipped: PeerSet = NO_PEERS) -> None:
+        self._send_to_holders(CellRequest(self._height, request), self._cell.rule.members - skipped)
+
+    def _send_to_holders(self, message: Message, holders: PeerSet) -> None:
+        self._append_time = self._context.now
+        for holder in self._cell.holders:  # strongest first
+            if holder in holders and self._context.detector.watch_peer(holder):
+                self._context.send_message(holder, message)
+
+    def _check_quorums(self, leader: Leader) -> None:
+        leader.check_quorums(self._context.detector.suspected)
+        if leader.is_prepared and self.proposed is None:
+            self.proposed = CellState(leader.entries)
+            if leader.entries:
+                self._context.count_mark(Mark.CELL_LOG_ADOPTED)
+                self._broadcast_request(leader.build_accept(0))
+        if leader.commit_length <= self._applied_length:
+            return
+        added: Admissions = {}
+        for entry in leader.entries[self._applied_length : leader.commit_length]:
+            added |= self.committed.apply_entry(entry)
+        self._applied_length = leader.commit_length
+        self._ballots.reset_backoff()
+        if self.committed.is_closed:
+            closed = CellClosed(self._height, leader.ballot, leader.commit_length)
+            for holder in self._cell.holders:
+                self._context.send_message(holder, closed)
+        self._on_commit(added)

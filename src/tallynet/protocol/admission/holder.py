@@ -1,0 +1,135 @@
+"""A holder stores one fragment of each vote of its cell, and is an acceptor of the cell's log."""
+
+import math
+from collections.abc import Callable
+
+from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Reply
+from tallynet.protocol.admission.cell_log import (
+    CellEntry,
+    CellState,
+    VoteId,
+    check_entries,
+    compute_coverage,
+    compute_entry_hash,
+)
+from tallynet.protocol.admission.vote_store import VoteStore
+from tallynet.protocol.chain.decision import Final
+from tallynet.protocol.context import Context
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import (
+    CellAppend,
+    CellClosed,
+    CellReply,
+    CellRequest,
+    Receipts,
+    StoreFragments,
+)
+from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.serialization import encode_value
+from tallynet.protocol.topology.layout import Cell
+
+
+class Holder:
+    def __init__(
+        self,
+        context: Context,
+        cell: Cell,
+        store: VoteStore,
+        acceptor: DurableAcceptor,
+        on_idle: Callable[[], None],
+    ) -> None:
+        """`on_idle` is called when the last vote is reported, and the commit is awaited."""
+        self._on_idle = on_idle
+        self._idle_time = math.inf
+        self._context = context
+        self._height = store.epoch.height
+        self._cell = cell
+        self._store = store
+        self._acceptor = acceptor
+        self._expected_vote_count = len(cell.voters & store.epoch.layout.reachable)
+        self._unreported: list[tuple[int, VoteId, int]] = []
+        self._report_time = math.inf
+
+    @property
+    def lacks_closed_set(self) -> bool:
+        """Whether this peer may have fragments that it cannot count."""
+        is_holder = self._context.index in self._cell.rule.members
+        return is_holder and self._store.get_closed_set(self._cell.index) is None
+
+    def handle_fragments(self, sender: int, message: StoreFragments) -> None:
+        context = self._context
+        for fragment in message.fragments:
+            self._store.add_fragment(fragment)
+            self._unreported.append(fragment[:3])
+        # The last vote is on the round's critical path, so it does not wait for a batch.
+        if len(self._store.fragments) >= self._expected_vote_count:
+            self._report_fragments()
+            context.disk.call_after_sync(self._schedule_idle_work)
+        elif self._report_time == math.inf:
+            self._report_time = context.now + context.timing.batch_delay
+            context.schedule_check(self._report_time)
+
+    def handle_request(self, sender: int, message: CellRequest) -> None:
+        def send_reply(reply: Reply) -> None:
+            self._context.send_message(sender, CellReply(self._height, reply))
+
+        if isinstance(message.request, Accept):
+            check_entries(message.request.entries, self._cell.voters)
+        previous_ballot = self._acceptor.state.promised
+        self._acceptor.handle_request(message.request, send_reply)
+        if isinstance(message.request, Prepare) or self._acceptor.state.promised > previous_ballot:
+            fragments = self._store.fragments  # a new leader has none of the earlier receipts
+            self._unreported = [(*key, slot) for key in fragments for slot in fragments[key]]
+        self._report_fragments()  # shares the acceptor's fsync
+
+    def handle_append(self, sender: int, append: CellAppend) -> None:
+        """An entry that cannot be completed counts as lost, so the leader sends it in full."""
+        vote_ids = dict(self._store.fragments.keys())
+        admissions = {voter: vote_ids[voter] for voter in append.voters if voter in vote_ids}
+        entry = encode_value(CellEntry(admissions, append.is_close))
+        if compute_entry_hash(entry) == append.entry_hash:
+            accept = Accept(append.ballot, append.start, (entry,))
+            self.handle_request(sender, CellRequest(self._height, accept))
+        else:
+            self._context.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+
+    def handle_closed(self, sender: int, message: CellClosed) -> None:
+        log = self._acceptor.state.log
+        # A log of the committing ballot or of a later one starts with the committed entries.
+        if log.ballot >= message.ballot and len(log.entries) >= message.length:
+            state = CellState(log.entries[: message.length])
+            if state.is_closed:
+                self._store.add_closed_set(self._cell.index, state.admissions)
+        else:
+            self._store.fetch_closed_set(self._cell)
+
+    def recover_closed_set(self, final: Final, store: VoteStore) -> None:
+        """Take the closed set from the log, which is about to be deleted, or else fetch it.
+
+        The attempt has ended, so `store` replaces this holder's own.
+        """
+        state, cell_index = CellState(self._acceptor.state.log.entries), self._cell.index
+        if state.is_closed and compute_coverage(state.admissions) == final.coverages[cell_index]:
+            store.add_closed_set(cell_index, state.admissions)
+        else:
+            store.fetch_closed_set(self._cell)
+
+    def check_timeouts(self) -> None:
+        if self._context.wait_until(self._report_time):
+            self._report_fragments()
+        if self._context.wait_until(self._idle_time):
+            self._idle_time = math.inf
+            self._on_idle()
+
+    def _schedule_idle_work(self) -> None:
+        """Use the next check, so that the receipts are sent first."""
+        self._idle_time = self._context.now
+        self._context.schedule_check(self._idle_time)
+
+    def _report_fragments(self) -> None:
+        context, ballot = self._context, self._acceptor.state.promised
+        receipts = Receipts(self._height, self._unreported)
+        self._unreported, self._report_time = [], math.inf
+        self._store.save_fragments()
+        if receipts.receipts and ballot != NO_BALLOT:
+            context.disk.call_after_sync(lambda: context.send_message(ballot.peer, receipts))

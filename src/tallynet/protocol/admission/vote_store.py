@@ -1,0 +1,165 @@
+"""What this peer stores of one attempt's votes: fragments and closed sets."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from functools import cached_property
+
+from tallynet.protocol.admission.cell_log import Admissions, CellState, VoteId
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.context import Context
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import (
+    ClosedSetLost,
+    ClosedSetReply,
+    ClosedSetRequest,
+    Fragment,
+    FragmentsReply,
+    FragmentsRequest,
+    VoteLost,
+)
+from tallynet.protocol.recovery.fetch import Fetch, Fetches
+from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
+from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.topology.layout import Cell
+
+# Background repair puts a fragment on one of this many peers. It is looked for on twice as many,
+# because peers that have joined or returned since then may come first.
+KEEPER_CHOICE_COUNT = 3
+KEEPER_SEARCH_DEPTH = 2 * KEEPER_CHOICE_COUNT
+
+
+class VoteStore:
+    def __init__(self, context: Context, history: History, epoch: Epoch) -> None:
+        self.epoch = epoch
+        self.on_change: Callable[[], None] = lambda: None
+        self._context = context
+        self._history = history
+        self._unsaved: list[Fragment] = []
+        self._closed_sets: dict[int, Admissions] = {}
+        self._fetches = Fetches()
+        self._report_time = context.now  # the earliest for the next report of a loss
+
+    @cached_property
+    def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
+        """The data by (voter, vote id), then by slot."""
+        fragments: dict[tuple[int, VoteId], dict[int, bytes]] = {}
+        for _, row in sorted(
+            self._context.disk.read_rows(Table.FRAGMENT, self.epoch.height).items()
+        ):
+            for voter, vote_id, slot, data in decode_value(row, list[Fragment]):
+                fragments.setdefault((voter, vote_id), {}).setdefault(slot, data)
+        return fragments
+
+    def get_fragment(self, voter: int, vote_id: VoteId, slot: int) -> bytes | None:
+        slots = self.fragments.get((voter, vote_id))
+        return None if slots is None else slots.get(slot)
+
+    def add_fragment(self, fragment: Fragment) -> None:
+        """Keep `fragment` in memory until `save_fragments`. A stored one is never replaced."""
+        voter, vote_id, slot, data = fragment
+        if slot >= len(self.get_voter_cell(voter).holders):
+            raise RemoteProtocolError(f"slot is {slot}; the cell of peer {voter} has fewer")
+        slots = self.fragments.setdefault((voter, vote_id), {})
+        if slot not in slots:
+            slots[slot] = data
+            self._unsaved.append(fragment)
+            self.on_change()
+
+    def save_fragments(self) -> None:
+        """Write the new fragments as one row."""
+        if self._unsaved:
+            key = Key(Table.FRAGMENT, self.epoch.height, self._context.random.randbytes(8))
+            self._context.disk.write_row(key, encode_value(self._unsaved))
+            self._unsaved = []
+
+    def get_voter_cell(self, voter: int) -> Cell:
+        if (cell := self.epoch.layout.get_cell(voter)) is None:
+            raise RemoteProtocolError(f"peer {voter} is no voter at height {self.epoch.height}")
+        return cell
+
+    def get_closed_set(self, cell_index: int) -> Admissions | None:
+        if cell_index not in self._closed_sets:
+            if (row := self._context.disk.read_row(self._build_key(cell_index))) is None:
+                return None
+            self._closed_sets[cell_index] = decode_value(row, Admissions)
+        return self._closed_sets[cell_index]
+
+    def add_closed_set(self, cell_index: int, closed_set: Admissions) -> None:
+        if self.get_closed_set(cell_index) is None:
+            self._closed_sets[cell_index] = closed_set
+            self._context.disk.write_row(self._build_key(cell_index), encode_value(closed_set))
+            self._fetches.pop(cell_index, None)
+            self._context.has_progress = True
+            self.on_change()
+
+    def fetch_closed_set(self, cell: Cell) -> Admissions | None:
+        """Return the closed set of `cell`, or start fetching it and return None."""
+        if (closed_set := self.get_closed_set(cell.index)) is None:
+            self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
+        return closed_set
+
+    def report_loss(self, message: ClosedSetLost | VoteLost) -> None:
+        """Tell the proposer, unless the attempt has ended. It aborts if the reports continue.
+
+        Repeat the call on every tick while the loss lasts: one search can outlast a report.
+        """
+        context, height = self._context, self.epoch.height
+        if context.height == height and context.now >= self._report_time:
+            self._report_time = context.now + context.timing.retry_delay
+            is_vote = isinstance(message, VoteLost)
+            context.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
+            proposer = context.detector.select_peer(self.epoch.layout.iterate_proposers(height))
+            if proposer is not None:
+                context.send_message(proposer, message)
+
+    def iterate_keepers(self, cell: Cell) -> Iterator[int]:
+        """Yield the peers that can have fragments of `cell` from background repair."""
+        current = self._history.epoch
+        if self.epoch.round_number < current.round_number:
+            for slot in range(len(cell.holders)):
+                keepers = current.layout.iterate_keepers(self.epoch.height, cell.index, slot)
+                yield from itertools.islice(keepers, KEEPER_SEARCH_DEPTH)
+
+    def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
+        context, cell_index = self._context, request.cell_index
+        closed_set = self.get_closed_set(cell_index)
+        reply = ClosedSetReply(context.height, self.epoch.height, cell_index, closed_set)
+        context.send_message(sender, reply)
+
+    def handle_closed_set_reply(self, sender: int, reply: ClosedSetReply) -> None:
+        if (fetch := self._fetches.get(reply.cell_index)) is None:
+            return
+        if reply.closed_set is None:
+            fetch.handle_refusal(sender)
+            return
+        cell = self.epoch.layout.cells[reply.cell_index]
+        if any(self.get_voter_cell(voter) is not cell for voter in reply.closed_set):
+            raise RemoteProtocolError(f"the closed set of cell {cell.index} has a foreign voter")
+        self._context.count_mark(Mark.CLOSED_SET_FETCHED)
+        self.add_closed_set(cell.index, reply.closed_set)
+
+    def handle_fragments_request(self, sender: int, request: FragmentsRequest) -> None:
+        context, voter, vote_id = self._context, request.voter, request.vote_id
+        if vote_id is None:  # of two vectors, the one that may have been acknowledged is preferred
+            log = read_acceptor_state(context.disk, self.epoch.height, CELL_LOG).log
+            vote_id = CellState(log.entries).admissions.get(voter)
+        keys = [key for key in self.fragments if key[0] == voter and vote_id in (None, key[1])]
+        fragments = [Fragment(*key, *item) for key in keys for item in self.fragments[key].items()]
+        reply = FragmentsReply(context.height, self.epoch.height, voter, fragments)
+        context.send_message(sender, reply)
+
+    def check_timeouts(self) -> None:
+        self._fetches.check_timeouts()
+
+    def _create_fetch(self, cell: Cell) -> Fetch:
+        context, height = self._context, self.epoch.height
+        return Fetch(
+            context,
+            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_keepers(cell)),
+            lambda: ClosedSetRequest(context.height, height, cell.index),
+            lambda: self.report_loss(ClosedSetLost(height, cell.index)),
+        )
+
+    def _build_key(self, cell_index: int) -> Key:
+        return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))

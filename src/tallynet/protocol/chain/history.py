@@ -1,0 +1,126 @@
+"""The chain of decisions, and what it implies for each height."""
+
+import bisect
+from dataclasses import dataclass
+
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Decision, Final, Position
+from tallynet.protocol.disk import Disk
+from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.membership.registry import Registry, build_registry
+from tallynet.protocol.serialization import decode_value, encode_value
+from tallynet.protocol.tallying.task_graph import TaskGraph, build_task_graph
+from tallynet.protocol.topology.layout import Layout, build_layout
+from tallynet.protocol.topology.partition import build_partition
+
+
+@dataclass(frozen=True)
+class Epoch:
+    """The fixed facts of one height, that is, of one attempt."""
+
+    height: int
+    previous_hash: bytes
+    round_number: int  # 0 at the bootstrap height
+    attempt: int
+    registry: Registry
+    layout: Layout
+    graph: TaskGraph
+    partition_height: int  # the first height with this layout's partition
+
+    @property
+    def position(self) -> Position:
+        return Position(self.height, self.previous_hash, self.round_number, self.attempt)
+
+
+class History:
+    """Keeps one integer per round in memory, and reads old decisions from the disk."""
+
+    def __init__(self, genesis: Genesis, disk: Disk) -> None:
+        self.height = BOOTSTRAP_HEIGHT
+        self._genesis = genesis
+        self._disk = disk
+        self._final_heights = [BOOTSTRAP_HEIGHT]  # by round; the bootstrap stands in for round 0
+        self._partition_heights = [BOOTSTRAP_HEIGHT]  # the first of each partition
+        self._membership_heights: list[int] = []  # of the decisions that change the registry
+        self._registry = build_registry(genesis.members)
+        self._applied_count = 0  # of those changes, in `_registry`
+        while (decision := self.read_decision(self.height)) is not None:
+            self._index_decision(decision)
+        self.epoch = self.build_epoch(self.height)
+
+    @property
+    def last_final_round(self) -> int:
+        return len(self._final_heights) - 1
+
+    @property
+    def first_retained_round(self) -> int:
+        return max(1, self.last_final_round - self._genesis.settings.retained_round_count + 1)
+
+    def list_heights(self, round_number: int) -> range:
+        """Return the heights of the attempts of a round that is final or current."""
+        is_final = round_number <= self.last_final_round
+        last_height = self._final_heights[round_number] if is_final else self.height
+        return range(self._final_heights[round_number - 1] + 1, last_height + 1)
+
+    def read_decision(self, height: int) -> Decision | None:
+        row = self._disk.read_row(Key(Table.DECISION, height))
+        return None if row is None else decode_value(row, Decision)
+
+    def get_decision(self, height: int) -> Decision:
+        decision = self.read_decision(height)
+        assert decision is not None, f"height {height} is not decided"
+        return decision
+
+    def get_final(self, round_number: int) -> tuple[Decision, Final]:
+        decision = self.get_decision(self._final_heights[round_number])
+        assert isinstance(decision.outcome, Final)
+        return decision, decision.outcome
+
+    def append_decisions(self, decisions: list[Decision]) -> None:
+        for decision in decisions:
+            assert decision.height == self.height
+            self._disk.write_row(Key(Table.DECISION, decision.height), encode_value(decision))
+            self._index_decision(decision)
+        self.epoch = self.build_epoch(self.height)
+
+    def build_epoch(self, height: int) -> Epoch:
+        settings, registry = self._genesis.settings, self._build_registry(height)
+        if height == BOOTSTRAP_HEIGHT:
+            position = Position(height, self._genesis.compute_digest(), 0, 0)
+            reachable = partitioned = registry.indices
+            partition_height = height
+        else:
+            previous, heights = self.get_decision(height - 1), self._partition_heights
+            position, reachable = previous.compute_next_position(), previous.reachable
+            partition_height = heights[bisect.bisect(heights, height) - 1]
+            partitioned = self.get_decision(partition_height - 1).reachable
+        layout = build_layout(settings, build_partition(settings, registry, partitioned), reachable)
+        graph = build_task_graph(settings, layout)
+        return Epoch(*position, registry, layout, graph, partition_height)
+
+    def _index_decision(self, decision: Decision) -> None:
+        if isinstance(decision.outcome, Final):
+            self._final_heights.append(decision.height)
+        if decision.changes_registry:
+            self._membership_heights.append(decision.height)
+        self.height += 1
+        if decision.is_rebalance:
+            self._partition_heights.append(self.height)
+
+    def _build_registry(self, height: int) -> Registry:
+        change_count = bisect.bisect_left(self._membership_heights, height)
+        if change_count < self._applied_count:
+            return self._apply_changes(build_registry(self._genesis.members), 0, change_count)
+        if change_count > self._applied_count:
+            self._registry = self._apply_changes(self._registry, self._applied_count, change_count)
+            self._applied_count = change_count
+        return self._registry
+
+    def _apply_changes(self, registry: Registry, start: int, stop: int) -> Registry:
+        """Apply changes `start` to `stop - 1` in one step, since each step copies the registry."""
+        decisions = [self.get_decision(height) for height in self._membership_heights[start:stop]]
+        return registry.apply_changes(
+            (member for decision in decisions for member in decision.joins),
+            (removal for decision in decisions for removal in decision.removals),
+            {index: kbps for decision in decisions for index, kbps in decision.uplinks.items()},
+        )

@@ -1,0 +1,139 @@
+"""The final labels of all rounds. Those that this peer missed are fetched when they are needed."""
+
+from functools import lru_cache
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.context import Context
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import EncodedLabels, LabelsReply, LabelsRequest
+from tallynet.protocol.recovery.fetch import Fetch, Fetches
+from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
+
+# Other rounds are stored as deltas, so reading a round decodes at most this many rows.
+KEYFRAME_INTERVAL = 16
+CACHED_VECTOR_COUNT = 3
+
+
+class LabelStore:
+    def __init__(self, context: Context, history: History) -> None:
+        self._context = context
+        self._history = history
+        self._vectors: dict[int, Vector] = {}  # least recently used first
+        self._fetches = Fetches()
+        self._first_unchecked_round = 1  # the labels of all earlier rounds are here
+        # Return the codec of a round whose previous round has its labels here.
+        self.get_codec = lru_cache(maxsize=2)(self._build_codec)
+
+    def has_labels(self, round_number: int) -> bool:
+        return round_number in self._vectors or self._read_row(round_number) is not None
+
+    def find_missing_round(self) -> int | None:
+        """Return the first final round whose labels are not here."""
+        while self._first_unchecked_round <= self._history.last_final_round:
+            if not self.has_labels(self._first_unchecked_round):
+                return self._first_unchecked_round
+            self._first_unchecked_round += 1
+        return None
+
+    def read_labels(self, round_number: int) -> Vector | None:
+        vector = self._vectors.pop(round_number, None)
+        if vector is None:
+            if (encoded := self._read_row(round_number)) is None:
+                return None
+            vector = self._decode_labels(round_number, encoded)
+        self._cache_vector(round_number, vector)
+        return vector
+
+    def fetch_labels(self, round_number: int) -> Vector | None:
+        """Return the labels of a final round, or start fetching them and return None."""
+        if (vector := self.read_labels(round_number)) is None:
+            self._fetches.demand_value(round_number, lambda: self._create_fetch(round_number))
+        return vector
+
+    def fetch_codec(self, round_number: int) -> VectorCodec | None:
+        if round_number > 1 and self.fetch_labels(round_number - 1) is None:
+            return None
+        return self.get_codec(round_number)
+
+    def verify_labels(self, round_number: int, encoded: EncodedLabels, digest: bytes) -> Vector:
+        """Decode labels from another peer, and compare them with the `digest` of a decision."""
+        if encoded.is_delta and round_number > 1 and not self.has_labels(round_number - 1):
+            raise RemoteProtocolError(f"round {round_number}: got a delta, expected all labels")
+        try:
+            vector = self._decode_labels(round_number, encoded)
+        except DecodeError as error:
+            raise RemoteProtocolError(f"round {round_number}: invalid labels: {error}") from error
+        if compute_vector_digest(vector) != digest:
+            raise RemoteProtocolError(f"round {round_number}: labels do not match their digest")
+        return vector
+
+    def store_labels(self, round_number: int, encoded: EncodedLabels, vector: Vector) -> None:
+        if encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
+            encoded = self._encode_keyframe(vector)
+        self._context.disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
+        self._cache_vector(round_number, vector)
+        self._fetches.pop(round_number, None)
+        self._context.has_progress = True
+
+    def export_labels(self, round_number: int, has_previous: bool) -> EncodedLabels | None:
+        """Return the labels in a form that a peer with or without the previous ones can decode."""
+        encoded = self._read_row(round_number)
+        if encoded is None or not encoded.is_delta or has_previous:
+            return encoded
+        return self._encode_keyframe(self._decode_labels(round_number, encoded))
+
+    def handle_request(self, sender: int, request: LabelsRequest) -> None:
+        encoded = self.export_labels(request.round_number, request.has_previous)
+        reply = LabelsReply(self._context.height, request.round_number, encoded)
+        self._context.send_message(sender, reply)
+
+    def handle_reply(self, sender: int, reply: LabelsReply) -> None:
+        round_number, encoded = reply.round_number, reply.labels
+        if (fetch := self._fetches.get(round_number)) is None:
+            return
+        # A delta without its base answers a request of an earlier process with another disk.
+        if encoded is None or (
+            encoded.is_delta and round_number > 1 and not self.has_labels(round_number - 1)
+        ):
+            fetch.handle_refusal(sender)
+            return
+        digest = self._history.get_final(round_number)[1].labels_digest
+        self.store_labels(round_number, encoded, self.verify_labels(round_number, encoded, digest))
+        self._context.disk.request_sync()
+        self._context.count_mark(Mark.LABELS_FETCHED)
+
+    def check_timeouts(self) -> None:
+        self._fetches.check_timeouts()
+
+    def _create_fetch(self, round_number: int) -> Fetch:
+        context = self._context
+        return Fetch(
+            context,
+            lambda: self._history.epoch.layout.iterate_sources(context.index, context.now),
+            lambda: LabelsRequest(context.height, round_number, self.has_labels(round_number - 1)),
+        )
+
+    def _read_row(self, round_number: int) -> EncodedLabels | None:
+        row = self._context.disk.read_row(Key(Table.LABELS, round_number))
+        return None if row is None else decode_value(row, EncodedLabels)
+
+    def _build_codec(self, round_number: int) -> VectorCodec:
+        reference = self.read_labels(round_number - 1) if round_number > 1 else None
+        assert round_number <= 1 or reference is not None
+        settings = self._context.settings
+        return VectorCodec(settings.probe_count, settings.class_count, reference)
+
+    def _decode_labels(self, round_number: int, encoded: EncodedLabels) -> Vector:
+        codec = self.get_codec(round_number if encoded.is_delta else 1)
+        return codec.decode_labels(encoded.payload, 0, self._context.settings.probe_count)
+
+    def _encode_keyframe(self, vector: Vector) -> EncodedLabels:
+        return EncodedLabels(is_delta=False, payload=self.get_codec(1).encode_labels(vector))
+
+    def _cache_vector(self, round_number: int, vector: Vector) -> None:
+        self._vectors[round_number] = vector
+        if len(self._vectors) > CACHED_VECTOR_COUNT:
+            del self._vectors[next(iter(self._vectors))]

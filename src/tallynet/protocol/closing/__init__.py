@@ -1,0 +1,1 @@
+"""Step 3: the cells report to the proposer, which closes them."""

@@ -1,0 +1,246 @@
+"""The proposer's view of the cells: when to close them, and when an attempt cannot finish."""
+
+import functools
+import math
+import operator
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.admission.cell_log import combine_coverage
+from tallynet.protocol.chain.decision import Final, Uplinks
+from tallynet.protocol.closing.router import Router, send_answer
+from tallynet.protocol.context import Context, Retries
+from tallynet.protocol.interface import Progress
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import (
+    CellReport,
+    CellUnreachable,
+    ClosedSetLost,
+    Directive,
+    Route,
+    VoteLost,
+)
+from tallynet.protocol.serialization import RemoteProtocolError
+from tallynet.protocol.tallying.talliers import Tallier
+from tallynet.tally.vector import compute_vector_digest
+
+
+class Supervisor:
+    def __init__(self, context: Context, tallier: Tallier, router: Router) -> None:
+        self.admitted = NO_PEERS
+        self.uplinks: Uplinks = {}
+        self._context = context
+        self._epoch = tallier.epoch
+        self._cells = tallier.epoch.layout.cells
+        self._tallier = tallier
+        self._router = router
+        self._retries = Retries(context)
+        self._reports: dict[int, CellReport] = {}  # the latest, by cell
+        self._routes: dict[int, Route] = {}  # by cell: to the last leader that could commit
+        self._coverages: dict[int, int] = {}  # by closed cell
+        self._leaderless_cells: set[int] = set()
+        self._should_close = False
+        self._shared = NO_PEERS  # the suspicions that the tasks were last given
+        self._progress: Progress | None = None  # as last sent to the cells
+        self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
+        # When each condition began to hold.
+        self._voting_time = self._quorum_time = self._closed_time = math.inf
+        self._arrival_time = -math.inf  # when a cell last began to vote, or a voter returned
+        self._progress_time = self._sharing_time = -math.inf
+        self._minority_time = -math.inf  # when less than a quorum was last reachable
+        self._poll_time = -math.inf  # when a poll last found a quorum that the reports deny
+
+    @property
+    def is_voting(self) -> bool:
+        return self._voting_time < math.inf
+
+    @property
+    def is_closing(self) -> bool:
+        return self._should_close or self._closed_time < math.inf
+
+    @property
+    def has_quorum(self) -> bool:
+        return self._quorum_time < math.inf
+
+    @property
+    def unreachable(self) -> PeerSet:
+        return functools.reduce(
+            operator.or_,
+            [report.unreachable for report in self._reports.values()]
+            + [self._cells[index].voters for index in self._leaderless_cells],
+            NO_PEERS,
+        )
+
+    @property
+    def needs_poll(self) -> bool:
+        """Whether the tally has long been held up by reports of a minority, which may be wrong."""
+        context = self._context
+        return (
+            context.now > self._closed_time + 2 * context.timing.demand_lease and self._is_minority
+        )
+
+    @property
+    def _is_minority(self) -> bool:
+        registry = self._epoch.registry
+        reachable_count = len(registry.indices - self.unreachable)
+        return reachable_count < registry.compute_quorum(self._context.settings)
+
+    def record_quorum(self) -> None:
+        """Called when a quorum has answered a poll."""
+        if self.needs_poll:
+            self._poll_time = self._context.now
+
+    def handle_report(self, route: Route, report: CellReport) -> None:
+        context, index = self._context, report.cell_index
+        voters = report.admitted | PeerSet.from_indices(report.uplinks)
+        if index >= len(self._cells) or not voters <= self._cells[index].voters:
+            raise RemoteProtocolError(f"the report does not fit cell {index}")
+        previous, self._reports[index] = self._reports.get(index), report
+        if previous is None or not previous.is_voting or previous.unreachable - report.unreachable:
+            self._arrival_time = context.now
+        self.admitted |= report.admitted  # committed, so it holds whichever leader reports it
+        self.uplinks = self.uplinks | report.uplinks
+        self._leaderless_cells.discard(index)
+        if not report.is_blocked:
+            self._routes[index] = route
+        if report.is_voting:
+            self._voting_time = min(self._voting_time, context.now)
+        if report.coverage is not None:
+            self._coverages[index] = report.coverage
+            if len(self._coverages) == len(self._cells):
+                self._closed_time = min(self._closed_time, context.now)
+
+    def handle_unreachable_cell(self, sender: int, message: CellUnreachable) -> None:
+        if message.cell_index >= len(self._cells):
+            raise RemoteProtocolError(f"cell_index is {message.cell_index}; there are fewer cells")
+        self._leaderless_cells.add(message.cell_index)
+
+    def handle_lost_vote(self, sender: int, message: VoteLost) -> None:
+        reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
+        self._loss = (reason, self._context.now)
+
+    def handle_lost_closed_set(self, sender: int, message: ClosedSetLost) -> None:
+        reason = f"no reachable peer has the closed set of cell {message.cell_index}"
+        self._loss = (reason, self._context.now)
+
+    def check_timeouts(self) -> None:
+        if not self.is_voting:
+            return
+        self._check_closing()
+        self._send_directives()
+        self._demand_tally()
+
+    def build_final(self) -> tuple[Final, bytes] | None:
+        """Return the outcome and the encoded labels, once they cover exactly the closed sets."""
+        output = self._tallier.runner.get_output(self._epoch.graph.root)
+        if output is None or output.labels is None or self._closed_time == math.inf:
+            return None
+        coverages = tuple(self._coverages[cell.index] for cell in self._cells)
+        if (output.voter_count, output.coverage) != (
+            len(self.admitted),
+            combine_coverage(coverages),
+        ):
+            return None
+        final = Final(self.admitted, compute_vector_digest(output.labels), output.digest, coverages)
+        return final, self._tallier.codec.encode_labels(output.labels)
+
+    def find_obstacle(self) -> tuple[Mark, str] | None:
+        """Return why the attempt cannot finish with the peers that are reachable now."""
+        now, timing = self._context.now, self._context.timing
+        blocked_cells = self._leaderless_cells | {
+            index for index, report in self._reports.items() if report.is_blocked
+        }
+        if blocked_cells := blocked_cells - self._coverages.keys():
+            reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
+            return Mark.ABORTED_FOR_CELL, reason
+        reason, report_time = self._loss
+        if now < report_time + timing.abort_timeout:
+            return Mark.ABORTED_FOR_LOST_VOTE, reason
+        if now > self._closed_time + timing.tally_timeout:
+            reason = f"the tally has not finished {timing.tally_timeout:g} s after the last Close"
+            return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
+        return None
+
+    def _demand_tally(self) -> None:
+        """Have the missing outputs requested, and recomputed if their owners are gone.
+
+        A side of a partition that cannot decide recomputes nothing: after the heal, the owners
+        still have their outputs. See journal/failure-detection.md.
+        """
+        context, now, unreachable = self._context, self._context.now, self.unreachable
+        timing = context.timing
+        if self._is_minority and now > self._poll_time + timing.demand_lease:
+            self._minority_time = now
+        # If a peer of the layout is gone, some output will probably never be pushed.
+        delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay
+        if not context.wait_until(self._closed_time + delay):
+            return
+        # Each change is passed on to all unfinished tasks, so changes are collected first.
+        interval = timing.poll_interval if unreachable - self._shared else timing.ping_timeout
+        if now >= self._sharing_time + interval:
+            self._shared, self._sharing_time = unreachable, now
+        is_settled = now >= self._minority_time + 2 * timing.ping_timeout
+        suspicions = self._shared if is_settled else NO_PEERS
+        self._tallier.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
+
+    def _check_closing(self) -> None:
+        context, now = self._context, self._context.now
+        if self._should_close or self._find_shortfall():
+            return
+        self._quorum_time = min(self._quorum_time, now)
+        is_waiting = len(self._reports) < len(self._cells) or any(
+            report.is_waiting for report in self._reports.values()
+        )
+        # A leader needs a moment to find out which of its old suspicions still hold, and peers
+        # return in groups, after a partition or a restart.
+        if not is_waiting and context.wait_until(self._arrival_time + context.timing.close_delay):
+            self._should_close = True
+        elif context.wait_until(self._quorum_time + context.settings.straggler_timeout_seconds):
+            context.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
+            self._should_close = True
+
+    def _find_shortfall(self) -> str | None:
+        return self._epoch.registry.find_shortfall(self.admitted, self._context.settings)
+
+    def _send_directives(self) -> None:
+        """Wake the cells' leaders, ask them to close, and tell them why the round is delayed."""
+        context, height = self._context, self._epoch.height
+        is_delayed = context.now >= self._voting_time + 2 * context.timing.retry_delay
+        progress = self._describe_progress()
+        is_news = (
+            is_delayed
+            and progress != self._progress
+            and context.now >= self._progress_time + context.timing.retry_delay
+        )
+        if is_news:
+            self._progress, self._progress_time = progress, context.now
+        for cell in self._cells:
+            directive = Directive(height, cell.index, self._should_close, progress)
+            if (recipient := self._router.select_recipient(directive)) is None:
+                self._leaderless_cells.add(cell.index)
+                continue
+            is_needed = is_delayed or (self._should_close and cell.index not in self._coverages)
+            key = (cell.index, self._should_close)
+            if is_needed and (self._retries.claim_send(key, recipient) or is_news):
+                context.send_message(recipient, directive)
+                # The cell's voters may follow a backup, if they do not reach the first candidate.
+                if (route := self._routes.get(cell.index)) and not (
+                    route[0] == recipient and self._router.is_usual_route(route, cell.index)
+                ):
+                    send_answer(context, route, directive)
+
+    def _describe_progress(self) -> Progress:
+        registry, unreachable = self._epoch.registry, self.unreachable
+        quorum = registry.compute_quorum(self._context.settings)
+        reachable_count = len(registry.indices - unreachable)
+        if reachable_count < quorum:
+            reason = f"{reachable_count} peers are reachable; a decision needs {quorum}"
+        elif obstacle := self.find_obstacle():
+            reason = obstacle[1]
+        elif self._closed_time < math.inf:
+            reason = "the votes are being tallied and the result decided"
+        elif self._should_close:
+            reason = f"cells that are still closing: {len(self._cells) - len(self._coverages)}"
+        else:
+            missing_count = len(registry.indices - self.admitted - unreachable)
+            reason = self._find_shortfall() or f"reachable peers without a vote: {missing_count}"
+        return Progress(len(self.admitted), quorum, reachable_count, reason)

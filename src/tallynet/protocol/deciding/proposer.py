@@ -1,0 +1,291 @@
+"""The proposer ends an attempt with one decision, and welcomes processes that have started.
+
+Its ballots have a second use as *polls*: a completed phase 1 proves that the height is undecided,
+and shows which peers are reachable.
+"""
+
+import math
+from collections import defaultdict
+
+from tallynet.consensus.leader import Leader
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.decision import (
+    BOOTSTRAP_HEIGHT,
+    Abort,
+    Bootstrap,
+    Decision,
+    Final,
+    Proposal,
+)
+from tallynet.protocol.closing.router import Router, send_answer
+from tallynet.protocol.closing.supervisor import Supervisor
+from tallynet.protocol.context import Context
+from tallynet.protocol.deciding.relay import Relay
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.membership.agent import PendingChanges
+from tallynet.protocol.messages import (
+    CellReport,
+    ChangeRequest,
+    Decided,
+    Nonces,
+    ProposerBlocked,
+    RelayReply,
+    Route,
+    Welcome,
+)
+from tallynet.protocol.replication.acceptors import FleetAcceptor
+from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
+from tallynet.protocol.replication.role_requests import RoleRequests
+from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.tallying.talliers import Tallier
+from tallynet.protocol.topology.rebalance import plan_rebalance
+
+# An attempt is renewed if this share of the fleet is wiped, and so counts for no majority.
+RENEWAL_WIPED_PERCENT = 20
+# While the number of reachable peers grows by this share, a blocked attempt may yet recover.
+RECOVERY_GROWTH_PERCENT = 2
+
+
+class Proposer:
+    def __init__(
+        self,
+        context: Context,
+        tallier: Tallier,
+        acceptor: FleetAcceptor,
+        relay: Relay,
+        router: Router,
+    ) -> None:
+        self.supervisor = Supervisor(context, tallier, router)
+        self._context = context
+        self._epoch = tallier.epoch
+        self._acceptor = acceptor
+        self._relay = relay
+        self._changes = PendingChanges(context, tallier.epoch.registry)
+        self._requests = RoleRequests(context)
+        self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
+        self._leader: Leader | None = None
+        self._ballots = Ballots(context)
+        self._request_time = -math.inf  # of the last broadcast
+        self._is_poll_complete = False
+        self._is_blocked = False
+        self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
+        # Processes by (peer, nonce), each with the route to the cell leader that reported it.
+        self._unpolled: dict[tuple[int, int], Route] = {}
+        self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
+        self._welcomed: Nonces = {}
+        # Since when polls have found a quorum, of about this size, while there was cause to end
+        # the attempt without a result.
+        self._stable_time = math.inf
+        self._stable_count = 0
+
+    @property
+    def _is_renewing(self) -> bool:
+        return 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * len(self._epoch.registry.members)
+
+    def warm_up(self) -> None:
+        """Run phase 1 before the first vote arrives."""
+        first = next(self._epoch.layout.iterate_proposers(self._epoch.height))
+        if first == self._context.index and self._leader is None:
+            self._start_ballot()
+
+    def handle_report(self, route: Route, report: CellReport) -> None:
+        context = self._context
+        self.supervisor.handle_report(route, report)
+        known = {p: n for p, n in report.nonces.items() if self._welcomed.get(p) == n}
+        self._send_welcome(route, known)
+        for process in report.nonces.items():
+            if process[0] not in known and process not in self._polled:
+                self._unpolled[process] = route
+        if not report.is_answer:
+            self._take_role()
+            if self._is_blocked:
+                send_answer(context, route, ProposerBlocked(self._epoch.height, context.index))
+        if report.is_voting and not report.is_waiting:
+            context.schedule_check(context.now)
+
+    def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
+        self._changes.add_changes(request.joins, request.removals)
+        self._take_role()
+
+    def check_timeouts(self) -> None:
+        context = self._context
+        is_bootstrapping = self._epoch.height == BOOTSTRAP_HEIGHT and bool(self._welcomed)
+        has_hellos = self._unpolled or self._polled or self._is_renewing
+        if not (self.supervisor.is_voting or has_hellos or is_bootstrapping or self._changes):
+            return
+        context.schedule_tick()
+        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
+        if not self._requests.should_lead(candidates):
+            # The cell leaders repeat their reports to the peer that does lead.
+            self._leader, self._unpolled, self._polled = None, {}, {}
+            return
+        self.supervisor.check_timeouts()
+        leader = self._leader
+        if leader is not None and leader.is_prepared and not leader.entries:
+            self._propose_decision(leader)
+        if self._needs_ballot() and context.wait_until(self._ballots.start_time):
+            self._start_ballot()
+
+    def _take_role(self) -> None:
+        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
+        self._requests.add_request(candidates)
+        self._context.schedule_tick()
+
+    def _needs_ballot(self) -> bool:
+        if self._leader is None:
+            return True
+        is_due = bool(self._unpolled) or self._stable_time < math.inf
+        # A removal that the last poll refused may be acceptable by now.
+        poll_age = self._context.now - self._ballots.start_time
+        if poll_age >= self._context.timing.max_retry_delay:
+            is_due |= bool(self._changes) or self.supervisor.needs_poll
+        return self._is_poll_complete and not self._leader.entries and is_due
+
+    def _start_ballot(self) -> None:
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
+        self._leader = Leader(ballot, self._epoch.layout.fleet_rule, state.log)
+        self._polled, self._unpolled = self._polled | self._unpolled, {}
+        self._is_poll_complete = False
+        self._broadcast_request(self._leader.prepare)
+
+    def _broadcast_request(self, request: Request) -> None:
+        self._request_time = self._context.now
+        # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
+        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
+        self._relay.start_broadcast(request, suspicions, self._handle_reply)
+
+    def _handle_reply(self, message: RelayReply) -> None:
+        context, leader = self._context, self._leader
+        if leader is None or message.reply.ballot != leader.ballot:
+            return
+        if message.is_accept != bool(leader.entries):
+            return
+        if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
+            raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
+        was_prepared = leader.is_prepared
+        self._lacking_labels = message.lacking_labels
+        leader.handle_reply(message.reply)
+        leader.check_quorums(message.unreachable)
+        self._is_blocked &= not leader.is_prepared
+        if leader.commit_length:
+            self._announce_decision(leader.entries[0])
+        elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
+            context.count_mark(Mark.PROPOSER_PREEMPTED)
+            self._ballots.handle_preemption(leader.higher_ballot)
+            self._abandon_ballot()
+        elif message.is_complete and (message.is_accept or not leader.is_prepared):
+            self._stable_time, self._is_blocked = math.inf, True
+            self._ballots.delay_ballot()
+            self._abandon_ballot()
+        elif leader.is_prepared and not was_prepared and leader.entries:
+            context.count_mark(Mark.DECISION_ADOPTED)
+            self._broadcast_request(leader.build_accept(0))
+        elif leader.is_prepared and not leader.entries:
+            self.supervisor.record_quorum()
+            self._wiped |= leader.promised.wiped
+            self._is_poll_complete = message.is_complete
+            self._welcome_processes(leader.promised.members)
+            context.schedule_check(context.now)
+
+    def _is_accept_in_progress(self, reply: RelayReply) -> bool:
+        """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
+        is_recent = self._context.now < self._request_time + MAX_BACKOFF_SECONDS
+        return reply.is_accept and not reply.is_complete and is_recent
+
+    def _abandon_ballot(self) -> None:
+        self._leader = None
+        self._context.schedule_tick()
+
+    def _welcome_processes(self, promised: PeerSet) -> None:
+        """A process is welcomed with its own promise, which tells whether it is wiped."""
+        nonces_by_route: dict[Route, Nonces] = defaultdict(dict)
+        for peer, nonce in list(self._polled):
+            if self._is_poll_complete or peer in promised:
+                route = self._polled.pop((peer, nonce))
+                nonces_by_route[route][peer] = self._welcomed[peer] = nonce
+        for route, nonces in nonces_by_route.items():
+            self._send_welcome(route, nonces)
+
+    def _send_welcome(self, route: Route, nonces: Nonces) -> None:
+        if nonces:
+            height = self._epoch.height
+            welcome = Welcome(height, height, nonces, self._is_renewing)
+            send_answer(self._context, route, welcome)
+
+    def _propose_decision(self, leader: Leader) -> None:
+        epoch, labels = self._epoch, b""
+        outcome: Bootstrap | Final | Abort | None = None
+        reachable = leader.promised.members
+        if (result := self.supervisor.build_final()) is not None:
+            outcome, labels = result
+            # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
+            # reports that leave less are wrong, and would give the next layout too few holders.
+            reported = epoch.registry.indices - self.supervisor.unreachable
+            if len(reported) >= epoch.registry.compute_quorum(self._context.settings):
+                reachable = reported
+        elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
+            outcome = self._build_bootstrap(reachable)
+        elif self._is_poll_complete:
+            outcome = self._build_abort(leader)
+        if outcome is None:
+            return
+        reachable |= PeerSet.from_indices([self._context.index])  # it accepts connections
+        joins, removals = self._changes.select_changes(
+            reachable, leader.promised, self._lacking_labels
+        )
+        reachable |= PeerSet.from_indices(member.index for member in joins)
+        decision = Decision(*epoch.position, outcome, reachable, joins, removals)
+        decision = plan_rebalance(self._context.settings, epoch, decision, self.supervisor.uplinks)
+        leader.append_entry(encode_value(Proposal(decision, labels)))
+        self._broadcast_request(leader.build_accept(0))
+
+    def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
+        # A process that is welcomed before this decision is fresh for round 1.
+        is_complete = (
+            reachable == self._epoch.registry.indices == PeerSet.from_indices(self._welcomed)
+        )
+        if is_complete or self._is_stable(reachable, self._context.timing.bootstrap_timeout):
+            return Bootstrap()
+        return None
+
+    def _build_abort(self, leader: Leader) -> Abort | None:
+        cause = self.supervisor.find_obstacle() or self._find_cause_to_renew(leader)
+        if cause is None:
+            self._stable_time = math.inf
+        elif self._is_stable(leader.promised.members, self._context.timing.abort_timeout):
+            self._context.count_mark(cause[0])
+            return Abort(cause[1])
+        return None
+
+    def _find_cause_to_renew(self, leader: Leader) -> tuple[Mark, str] | None:
+        """Return why an attempt that is waiting for votes should be replaced by a new one."""
+        context = self._context
+        if self._is_renewing and not self.supervisor.is_closing:
+            return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {len(self._wiped)}"
+        if self.supervisor.has_quorum:
+            return None
+        delay = context.timing.membership_delay if self.supervisor.admitted != NO_PEERS else 0
+        if context.now >= self._changes.start_time + delay and any(
+            self._changes.select_changes(
+                leader.promised.members, leader.promised, self._lacking_labels
+            )
+        ):
+            return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
+        return None
+
+    def _is_stable(self, reachable: PeerSet, timeout: float) -> bool:
+        """Return whether polls have found about this many peers for `timeout` seconds."""
+        now = self._context.now
+        has_grown = 100 * len(reachable) > (100 + RECOVERY_GROWTH_PERCENT) * self._stable_count
+        if self._stable_time == math.inf or has_grown:
+            self._stable_time, self._stable_count = now, len(reachable)
+        return now >= self._stable_time + timeout
+
+    def _announce_decision(self, entry: bytes) -> None:
+        self._leader = None
+        self._acceptor.verify_entry(entry)
+        decision_hash = decode_value(entry, Proposal).decision.compute_hash()
+        context = self._context
+        context.send_message(context.index, Decided(self._epoch.height + 1, decision_hash))

@@ -1,0 +1,1 @@
+"""The registered peers, and the signed joins and removals that change them."""

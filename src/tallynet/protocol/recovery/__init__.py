@@ -1,0 +1,1 @@
+"""Detects failures, and recovers what a peer has missed or lost."""

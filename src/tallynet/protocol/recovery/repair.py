@@ -1,0 +1,143 @@
+"""Background work that keeps old rounds readable under churn.
+
+It fetches the labels of rounds that this peer missed, and recreates the fragments of retained
+rounds that this peer has lost, or whose holder has been absent for long.
+"""
+
+from collections import Counter, deque
+from itertools import islice
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.admission.vote_store import KEEPER_CHOICE_COUNT
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.context import Context
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.tallying.talliers import Talliers
+from tallynet.protocol.topology.layout import Cell, Layout
+
+# Repair shares the links with rounds, so a peer requests this many fragments of a slot at a time.
+MAX_CONCURRENT_VOTE_COUNT = 8
+
+
+class Repair:
+    def __init__(
+        self, context: Context, history: History, labels: LabelStore, talliers: Talliers
+    ) -> None:
+        self._context = context
+        self._history = history
+        self._labels = labels
+        self._talliers = talliers
+        self._backfill_time = context.now
+        self._next_time = context.now + context.timing.repair_interval
+        # The round that was examined last. A process begins with those that its peer has missed.
+        self._round_number = history.last_final_round
+        self._slots: list[tuple[Cell, int]] = []  # of that round, still to be repaired
+        # Rounds that need nothing from this peer while the layout and the absent peers stay equal.
+        self._verified_rounds: set[int] = set()
+        self._verified_view: tuple[Layout, PeerSet] | None = None
+        self._round_samples = deque([(context.now, 0)])  # (time, last final round)
+        self._absence_times: dict[int, float] = {}  # since when the decisions omit each peer
+
+    def check_timeouts(self) -> None:
+        self._backfill_labels()
+        if self._context.wait_until(self._next_time):
+            self._next_time = self._context.now + self._context.timing.repair_interval
+            self._context.schedule_check(self._next_time)
+            self._examine_next_round()
+        if self._slots:
+            self._repair_slots()
+
+    def _backfill_labels(self) -> None:
+        """Fetch one round per tick, oldest first, so that each can come as a delta."""
+        context, round_number = self._context, self._labels.find_missing_round()
+        if round_number is not None and context.wait_until(self._backfill_time):
+            self._backfill_time = context.now + context.timing.tick_interval
+            context.schedule_tick()
+            self._labels.fetch_labels(round_number)
+
+    def _examine_next_round(self) -> None:
+        history = self._history
+        view = (history.epoch.layout, self._find_absent_peers())
+        if view != self._verified_view:
+            self._verified_view, self._verified_rounds = view, set()
+        retained = range(history.first_retained_round, self._find_settled_round() + 1)
+        self._verified_rounds &= set(retained)
+        self._slots = []
+        if rounds := [number for number in retained if number not in self._verified_rounds]:
+            self._round_number = next((n for n in rounds if n > self._round_number), rounds[0])
+            epoch = history.build_epoch(history.list_heights(self._round_number)[-1])
+            self._slots = self._list_own_slots(epoch, absent=view[1])
+            if not self._slots:
+                self._verified_rounds.add(self._round_number)
+
+    def _find_settled_round(self) -> int:
+        """Return the last round that has been final for `settling_delay`.
+
+        A holder misses fragments while it is cut off. Repair at that time would fail, and right
+        after the partition it would compete with the round that was delayed.
+        """
+        now, samples = self._context.now, self._round_samples
+        samples.append((now, self._history.last_final_round))
+        while len(samples) > 1 and samples[1][0] <= now - self._context.timing.settling_delay:
+            samples.popleft()
+        return samples[0][1]
+
+    def _find_absent_peers(self) -> PeerSet:
+        now, epoch = self._context.now, self._history.epoch
+        unreachable = epoch.registry.indices - epoch.layout.reachable
+        self._absence_times = {peer: self._absence_times.get(peer, now) for peer in unreachable}
+        limit = now - self._context.timing.repair_delay
+        absent = (peer for peer, time in self._absence_times.items() if time <= limit)
+        return PeerSet.from_indices(absent) | PeerSet.from_indices(epoch.registry.removed)
+
+    def _list_own_slots(self, epoch: Epoch, absent: PeerSet) -> list[tuple[Cell, int]]:
+        index, layout = self._context.index, epoch.layout
+        cell_indices = {cell.index} if (cell := layout.get_cell(index)) else set()
+        if absent:
+            cell_indices.update(
+                self._history.epoch.layout.list_kept_cells(
+                    index, epoch.height, layout.partition, KEEPER_CHOICE_COUNT
+                )
+            )
+        slots = []
+        for cell in (layout.cells[cell_index] for cell_index in sorted(cell_indices)):
+            if index in cell.rule.members:
+                slots.append((cell, cell.holders.index(index)))
+            # As many slots may be empty as when a vote is admitted.
+            if len(cell.rule.members - absent) < cell.required_fragment_count:
+                keepers = self._assign_keepers(epoch, cell, absent)
+                slots += [(cell, slot) for slot, keeper in keepers.items() if keeper == index]
+        return slots
+
+    def _assign_keepers(self, epoch: Epoch, cell: Cell, absent: PeerSet) -> dict[int, int]:
+        """Give each slot of an absent holder to the candidate with the fewest slots of the cell."""
+        slot_counts, keepers = Counter(cell.holders), {}
+        for slot, holder in enumerate(cell.holders):
+            if holder in absent:
+                ring = self._history.epoch.layout.iterate_keepers(epoch.height, cell.index, slot)
+                keepers[slot] = min(islice(ring, KEEPER_CHOICE_COUNT), key=slot_counts.__getitem__)
+                slot_counts[keepers[slot]] += 1
+        return keepers
+
+    def _repair_slots(self) -> None:
+        height = self._history.list_heights(self._round_number)[-1]
+        self._slots = [item for item in self._slots if not self._repair_slot(height, *item)]
+        if self._slots:
+            self._context.schedule_tick()
+        else:
+            self._verified_rounds.add(self._round_number)
+            self._talliers.get_store(height).save_fragments()
+            self._context.disk.request_sync()
+
+    def _repair_slot(self, height: int, cell: Cell, slot: int) -> bool:
+        """Return whether this peer has the slot's fragment of every counted vote."""
+        store = self._talliers.get_store(height)
+        if (closed_set := store.fetch_closed_set(cell)) is None:
+            return False
+        missing = [key for key in closed_set.items() if store.get_fragment(*key, slot) is None]
+        if missing and (tallier := self._talliers.get_tallier(height)) is not None:
+            self._context.count_mark(Mark.FRAGMENT_REPAIRED)
+            for voter, vote_id in missing[:MAX_CONCURRENT_VOTE_COUNT]:
+                tallier.restorer.request_fragment(voter, vote_id, slot, NO_PEERS)
+        return not missing

@@ -1,0 +1,121 @@
+"""The peer's two acceptors of an attempt, with their state on disk."""
+
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from tallynet.consensus.acceptor import AcceptorState, apply_request
+from tallynet.consensus.messages import Accept, Reply, Request
+from tallynet.consensus.quorum import Responders
+from tallynet.protocol.chain.decision import Final, Proposal
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.context import Context
+from tallynet.protocol.disk import Disk
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.membership.change_verifier import list_changes, list_proposed_changes
+from tallynet.protocol.messages import EncodedLabels
+from tallynet.protocol.recovery.freshness import Freshness
+from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.tally.vector import Vector
+
+CELL_LOG = b"cell"
+FLEET_LOG = b"fleet"
+MAX_BALLOT_COUNTER = 2**61  # leaves room for higher ballots within the limit of the formats
+
+
+def read_acceptor_state(disk: Disk, height: int, log_name: bytes) -> AcceptorState:
+    row = disk.read_row(Key(Table.ACCEPTOR, height, log_name))
+    return AcceptorState() if row is None else decode_value(row, AcceptorState)
+
+
+class DurableAcceptor:
+    def __init__(
+        self, context: Context, epoch: Epoch, freshness: Freshness, log_name: bytes
+    ) -> None:
+        self.state = read_acceptor_state(context.disk, epoch.height, log_name)
+        self._context = context
+        self._epoch = epoch
+        self._freshness = freshness
+        self._key = Key(Table.ACCEPTOR, epoch.height, log_name)
+
+    def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+        if request.ballot.counter > MAX_BALLOT_COUNTER:
+            raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
+        standing = self._freshness.get_standing(self._epoch.height)
+        responder = Responders.from_member(self._context.index, standing)
+        state, reply = apply_request(self.state, request, responder)
+        if state != self.state:
+            self.state = state
+            self._context.disk.write_row(self._key, encode_value(state))
+        # A repeated request changes nothing, but the first one's write may still be outstanding.
+        self._context.disk.call_after_sync(lambda: send_reply(reply))
+
+
+class FleetAcceptor(DurableAcceptor):
+    """Accepts only a valid decision, whoever proposes it."""
+
+    def __init__(
+        self, context: Context, epoch: Epoch, freshness: Freshness, labels: LabelStore
+    ) -> None:
+        super().__init__(context, epoch, freshness, FLEET_LOG)
+        self._labels = labels
+        self._verified: tuple[Proposal, Vector | None] | None = None
+        self._verified_entry: bytes | None = None
+
+    def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+        callback = partial(self._answer_request, request, send_reply)
+        self._context.verifier.call_when_verified(
+            type(request), list_proposed_changes(request), callback
+        )
+
+    def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+        if isinstance(request, Accept) and not (
+            request.start == 0 and len(request.entries) == 1 and self.verify_entry(*request.entries)
+        ):
+            self._context.count_mark(Mark.PROPOSAL_REFUSED)
+            send_reply(Reply(request.ballot))
+        else:
+            super().handle_request(request, send_reply)
+
+    def verify_entry(self, entry: bytes) -> bool:
+        """Return whether `entry` is valid. If so, keep it for `find_proposal`."""
+        try:
+            # Bytes are compared: equal proposals can order a map differently, and so hash apart.
+            if entry != self._verified_entry:
+                proposal = decode_value(entry, Proposal)
+                self._verified = (proposal, self._verify_proposal(proposal))
+                self._verified_entry = entry
+        except (msgspec.DecodeError, RemoteProtocolError):
+            return False
+        return True
+
+    def find_proposal(self, decision_hash: bytes) -> tuple[Proposal, Vector | None] | None:
+        """Return the proposal with this hash and its labels, if this peer has seen it."""
+        if self._verified is None and self.state.log.entries:
+            self.verify_entry(self.state.log.entries[0])
+        if self._verified is None or self._verified[0].decision.compute_hash() != decision_hash:
+            return None
+        return self._verified
+
+    def _verify_proposal(self, proposal: Proposal) -> Vector | None:
+        decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
+        decision.check_position(epoch.position)
+        self._context.verifier.require_signatures(list_changes(decision))
+        # Otherwise the registry would depend on how many decisions a peer applies at once.
+        if not decision.uplinks.keys() <= epoch.registry.members.keys():
+            raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
+        if not all(epoch.registry.is_unused_index(member.index) for member in decision.joins):
+            raise RemoteProtocolError("a peer joins with an index that is already used")
+        if not isinstance(outcome, Final):
+            return None
+        if len(outcome.coverages) != len(epoch.layout.cells):
+            raise RemoteProtocolError("the decision does not name the closed set of every cell")
+        if not outcome.participants <= epoch.registry.indices:
+            raise RemoteProtocolError("a participant is not registered")
+        if shortfall := epoch.registry.find_shortfall(outcome.participants, self._context.settings):
+            raise RemoteProtocolError(shortfall)
+        encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
+        return self._labels.verify_labels(epoch.round_number, encoded, outcome.labels_digest)

@@ -1,0 +1,142 @@
+"""Adds parity to votes, and sends one fragment of each to each holder of the cell."""
+
+import contextlib
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from tallynet.protocol.admission.cell_log import VoteId
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.context import Context
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import (
+    DeltaUpload,
+    DispersalRequest,
+    Fragment,
+    StoreFragments,
+    Upload,
+    UploadRequest,
+)
+from tallynet.protocol.serialization import RemoteProtocolError
+from tallynet.protocol.submission.delegation import assign_delegates, is_worth_batching
+from tallynet.protocol.submission.upload_bases import UploadBases
+from tallynet.protocol.topology.layout import Cell
+from tallynet.protocol.topology.partition import is_thin
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.erasure import encode_fragments
+from tallynet.tally.vector import DecodeError
+
+# Fragments go out over many connections at once, so TCP's congestion control does not limit their
+# sum. Sending faster than the link drains overflows its queue, and each lost packet costs a
+# retransmission timeout. Dispersal is therefore paced by the uplink hint, after a first burst.
+BURST_BYTES = 48_000
+BURST_SECONDS = 0.25
+PACKET_OVERHEAD_BYTES = 100
+
+
+@dataclass
+class _Dispersal:
+    vote_id: VoteId
+    fragments: list[bytes]
+
+
+class Disperser:
+    def __init__(
+        self, context: Context, epoch: Epoch, cell: Cell, codec: VectorCodec, bases: UploadBases
+    ) -> None:
+        self.delegates = assign_delegates(epoch.layout, cell, epoch.height)
+        self._context = context
+        self._epoch = epoch
+        self._cell = cell
+        self._codec = codec
+        self._bases = bases
+        self._dispersals: dict[int, _Dispersal] = {}  # by voter
+        self._expected_voters = {
+            voter
+            for voter in (context.index, *self.delegates)
+            if self.delegates.get(voter, voter) == context.index and voter in epoch.layout.reachable
+        }
+        self._batch: dict[int, _Dispersal] = {}  # by voter; not queued yet
+        self._batch_time = math.inf
+        self._queue: deque[tuple[int, list[Fragment]]] = deque()  # with the holder of each
+        self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
+
+    def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
+        context = self._context
+        dispersal = _Dispersal(vote_id, encode_fragments(slices, len(self._cell.holders)))
+        self._dispersals[voter] = self._batch[voter] = dispersal
+        self._expected_voters.discard(voter)
+        should_wait = self._expected_voters and is_worth_batching(slices)
+        delay = context.timing.dispersal_delay if should_wait else 0
+        self._batch_time = min(self._batch_time, context.now + delay)
+        self.check_timeouts()
+
+    def has_been_idle(self, seconds: float) -> bool:
+        return not (self._batch or self._queue) and self._context.now >= self._idle_time + seconds
+
+    def handle_upload(self, sender: int, upload: Upload) -> None:
+        if sender not in self._cell.voters or len(upload.slices) != self._cell.slice_count:
+            raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
+        self.disperse_vote(sender, upload.vote_id, upload.slices)
+        if sender != self._context.index and is_thin(self._epoch.registry.members[sender]):
+            with contextlib.suppress(DecodeError):
+                route, vector = (
+                    (sender, self._context.index),
+                    self._codec.decode_slices(upload.slices),
+                )
+                self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
+
+    def handle_delta_upload(self, sender: int, upload: DeltaUpload) -> None:
+        route, height = (sender, self._context.index), self._epoch.height
+        if sender not in self._cell.voters:
+            raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
+        if (vector := self._bases.decode_upload(route, upload)) is None:
+            self._context.send_message(sender, UploadRequest(height))
+            return
+        self._context.count_mark(Mark.DELTA_UPLOAD_DECODED)
+        self._bases.add_base(route, height, upload.vote_id, vector)
+        slices = self._codec.encode_slices(vector, self._cell.slice_count)
+        self.disperse_vote(sender, upload.vote_id, slices)
+
+    def handle_request(self, sender: int, request: DispersalRequest) -> None:
+        context, holders = self._context, self._cell.holders
+        dispersal = self._dispersals.get(request.voter)
+        if dispersal is None or dispersal.vote_id != request.vote_id:
+            context.send_message(sender, UploadRequest(self._epoch.height))
+            return
+        context.detector.adopt_suspicions(request.unreachable)
+        # A fragment that may still be in transit to its own holder is not sent again.
+        is_settled = self.has_been_idle(context.timing.pull_delay)
+        for slot, holder in request.placements.items():
+            if slot >= len(holders) or holder not in self._cell.rule.members:
+                raise RemoteProtocolError(f"slot {slot} or holder {holder} is not in the cell")
+            is_redirected = holder != holders[slot]
+            if is_redirected or is_settled:
+                fragment = Fragment(request.voter, request.vote_id, slot, dispersal.fragments[slot])
+                self._queue.append((holder, [fragment]))
+                context.count_mark(
+                    Mark.FRAGMENT_REDIRECTED if is_redirected else Mark.FRAGMENT_SENT_AGAIN
+                )
+        self.check_timeouts()
+
+    def check_timeouts(self) -> None:
+        if self._batch and self._context.wait_until(self._batch_time):
+            batch, self._batch, self._batch_time = self._batch.items(), {}, math.inf
+            for slot, holder in enumerate(self._cell.holders):
+                fragments = [Fragment(v, d.vote_id, slot, d.fragments[slot]) for v, d in batch]
+                self._queue.append((holder, fragments))
+        if self._queue:
+            self._send_fragments()
+
+    def _send_fragments(self) -> None:
+        context, now = self._context, self._context.now
+        seconds_per_byte = 8 / 1000 / (context.member.uplink_kbps or math.inf)
+        burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
+        self._idle_time = max(self._idle_time, now)
+        while self._queue and self._idle_time < now + burst_seconds:
+            holder, fragments = self._queue.popleft()
+            context.send_message(holder, StoreFragments(self._epoch.height, fragments))
+            byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
+            self._idle_time += byte_count * seconds_per_byte
+        if self._queue:
+            context.schedule_check(self._idle_time - burst_seconds / 2)

@@ -1,0 +1,1 @@
+"""Which peer has which role, as a function of the registry and the link rates."""
