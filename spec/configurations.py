@@ -41,7 +41,7 @@ TWO_VOTES = "acknowledged_vote==vote"
 LOST_VOTE = "closed_vote==acknowledged_vote"
 TWO_LOGS = "longest_committed_log"
 WRONG_HOLDER_LOG = "acceptors["
-STALE_WELCOME = "chosen_height_at_start"
+STALE_CONFIRMATION = "chosen_height_at_start"
 FALSELY_FRESH = f"status!={ord('F')}"
 FALSELY_SUSPECT = "rolled_back"
 
@@ -90,12 +90,12 @@ REMOVED_RULES = [
     *remove_rule(_long_cell, "BUG_OLD_ACCEPT_TRUNCATES", TWO_LOGS),
     *remove_rule(_long_cell, "BUG_CLOSED_SET_FROM_ANY_BALLOT", WRONG_HOLDER_LOG),
     *remove_rule(_faulty_cell, "BUG_STATUS_OF_EARLIER_ANSWER", TWO_LOGS),
-    *remove_rule(_freshness, "BUG_WELCOME_WITHOUT_NONCE", STALE_WELCOME),
-    *remove_rule(_freshness, "BUG_WELCOME_FROM_EARLIER_BALLOT", STALE_WELCOME),
-    *remove_rule(_freshness, "BUG_WELCOME_DESPITE_PROPOSAL", STALE_WELCOME),
-    *remove_rule(_freshness, "BUG_WELCOME_WITHOUT_QUORUM", STALE_WELCOME),
-    *remove_rule(_freshness, "BUG_FRESH_AT_WELCOMED_HEIGHT", FALSELY_FRESH),
-    *remove_rule(_freshness, "BUG_WELCOME_ERASES_MARKER", FALSELY_SUSPECT),
+    *remove_rule(_freshness, "BUG_CONFIRMATION_WITHOUT_NONCE", STALE_CONFIRMATION),
+    *remove_rule(_freshness, "BUG_CONFIRMATION_FROM_EARLIER_BALLOT", STALE_CONFIRMATION),
+    *remove_rule(_freshness, "BUG_CONFIRMATION_DESPITE_PROPOSAL", STALE_CONFIRMATION),
+    *remove_rule(_freshness, "BUG_CONFIRMATION_WITHOUT_QUORUM", STALE_CONFIRMATION),
+    *remove_rule(_freshness, "BUG_FRESH_AT_CONFIRMED_HEIGHT", FALSELY_FRESH),
+    *remove_rule(_freshness, "BUG_CONFIRMATION_ERASES_MARKER", FALSELY_SUSPECT),
     *remove_rule(_membership, "BUG_REGISTRY_BEFORE_CHOSEN", TWO_DECISIONS),
     *remove_rule(_membership, "BUG_UNREGISTERED_PEER_COUNTS", TWO_DECISIONS),
     *remove_rule(_membership, "BUG_ANSWER_AT_PASSED_HEIGHT", TWO_DECISIONS),
@@ -118,7 +118,7 @@ EXCEEDED_BOUNDS = [
         configure_model(
             "freshness", INITIAL, N=3, BALLOTS=3, ROLLBACK_PEERS={0}, WIPE_PEERS={1}, LOSS_LIMIT=2
         ),
-        STALE_WELCOME,
+        STALE_CONFIRMATION,
     ),
 ]
 

@@ -1,10 +1,10 @@
-/* The freshness proof over two heights: Hello, a ballot that starts after it, Welcome.
+/* The freshness proof over two heights: FreshnessRequest, a ballot that starts after it, FreshnessReply.
  *
  * decision.pml and cell_log.pml assume that acceptors report their status truthfully. This model
  * derives the status as a peer does, and checks that assumption. Properties:
  *   - an acceptor that has lost an answer of a height never reports FRESH for that height, and
  *     reports SUSPECT only if a rollback, which counts towards M, took that answer;
- *   - a process is welcomed at a height only if that height was not chosen when it started.
+ *   - a process is confirmed at a height only if that height was not chosen when it started.
  *
  * The fault bounds apply to each height by itself: different peers may fail in different heights.
  * The content of a decision does not matter here, and is left out.
@@ -23,18 +23,18 @@
 #define HEIGHTS 2
 #define EVERY_HEIGHT 255
 
-/* A Hello or a Welcome names a process by its nonce. The sets below contain a peer if they hold
+/* A FreshnessRequest or a FreshnessReply names a process by its nonce. The sets below contain a peer if they hold
  * the nonce of its running process, so a restart removes the peer from them. */
 typedef Proposer {
     byte phase = IDLE;
-    byte hellos; /* nonces that had arrived when the ballot started */
+    byte requests; /* nonces that had arrived when the ballot started */
     bool has_seen_proposal;
     Answers answers
 }
 
 typedef Peer {
     /* In memory. */
-    byte welcomed_height; /* the process is fresh above it; EVERY_HEIGHT before a Welcome */
+    byte confirmed_height; /* the process is fresh above it; EVERY_HEIGHT before a FreshnessReply */
     /* On disk. */
     byte height = 1; /* lowest height that the peer does not know to be chosen */
     byte promised_ballot;
@@ -45,7 +45,7 @@ typedef Peer {
 }
 
 typedef Instance {
-    byte welcomes; /* nonces in the Welcome messages of this height that are in flight */
+    byte confirmations; /* nonces in the FreshnessReply messages of this height that are in flight */
     /* For the properties and the fault bounds only: sets of peers. */
     byte answered;
     byte lost;
@@ -64,10 +64,10 @@ byte index, status;
 #define INSTANCE(height) instances[(height) - 1]
 #define FAULTY_PEERS (ROLLBACK_PEERS | WIPE_PEERS | RESTART_PEERS)
 
-#ifdef BUG_FRESH_AT_WELCOMED_HEIGHT
-#define IS_FRESH (A.height >= A.welcomed_height)
+#ifdef BUG_FRESH_AT_CONFIRMED_HEIGHT
+#define IS_FRESH (A.height >= A.confirmed_height)
 #else
-#define IS_FRESH (A.height > A.welcomed_height)
+#define IS_FRESH (A.height > A.confirmed_height)
 #endif
 
 inline answer_request(proposer) {
@@ -114,16 +114,16 @@ inline deliver_request(proposer) {
     fi
 }
 
-/* Deliver a Welcome of `undecided_height`, however old. */
-inline deliver_welcome(undecided_height) {
+/* Deliver a FreshnessReply of `undecided_height`, however old. */
+inline deliver_freshness_reply(undecided_height) {
     d_step {
-        A.welcomed_height == EVERY_HEIGHT && CONTAINS(INSTANCE(undecided_height).welcomes, peer);
-        printf("peer %d is welcomed at height %d\n", peer, undecided_height);
+        A.confirmed_height == EVERY_HEIGHT && CONTAINS(INSTANCE(undecided_height).confirmations, peer);
+        printf("peer %d is confirmed at height %d\n", peer, undecided_height);
         assert(undecided_height > A.chosen_height_at_start);
         A.chosen_height_at_start = 0;
-        A.welcomed_height = undecided_height;
+        A.confirmed_height = undecided_height;
         if
-#ifdef BUG_WELCOME_ERASES_MARKER
+#ifdef BUG_CONFIRMATION_ERASES_MARKER
         :: A.wiped_height == EVERY_HEIGHT -> A.wiped_height = 0
 #else
         :: A.wiped_height == EVERY_HEIGHT -> A.wiped_height = undecided_height
@@ -136,19 +136,19 @@ inline deliver_welcome(undecided_height) {
 
 inline discard_nonce() {
     for (index : 0 .. BALLOTS - 1) {
-        proposers[index].hellos = proposers[index].hellos & ~BIT(peer)
+        proposers[index].requests = proposers[index].requests & ~BIT(peer)
     }
     for (index : 1 .. HEIGHTS) {
-        INSTANCE(index).welcomes = INSTANCE(index).welcomes & ~BIT(peer)
+        INSTANCE(index).confirmations = INSTANCE(index).confirmations & ~BIT(peer)
     }
     index = 0
 }
 
 inline restart_process() {
     printf("peer %d starts a new process\n", peer);
-    A.welcomed_height = EVERY_HEIGHT;
+    A.confirmed_height = EVERY_HEIGHT;
     A.chosen_height_at_start = chosen_height;
-#ifndef BUG_WELCOME_WITHOUT_NONCE
+#ifndef BUG_CONFIRMATION_WITHOUT_NONCE
     discard_nonce()
 #endif
 }
@@ -206,8 +206,8 @@ inline restore_any_copy(height_of_copy) {
 proctype run_peer(byte peer) {
     do
     ANY_PROPOSER(deliver_request)
-    :: deliver_welcome(1)
-    :: deliver_welcome(2)
+    :: deliver_freshness_reply(1)
+    :: deliver_freshness_reply(2)
     :: d_step { A.height <= chosen_height && A.height < HEIGHTS; enter_height(A.height + 1) }
     :: d_step { CONTAINS(RESTART_PEERS, peer); restart_process() }
 #ifdef ONLY_INITIAL_COPY
@@ -227,20 +227,20 @@ proctype run_peer(byte peer) {
     od
 }
 
-/* Every process that is not yet welcomed has sent Hello. */
-inline receive_hellos() {
+/* Every process that is not yet confirmed has sent FreshnessRequest. */
+inline receive_freshness_requests() {
     for (index : 0 .. N - 1) {
-        P.hellos = P.hellos | (peers[index].welcomed_height == EVERY_HEIGHT) << index
+        P.requests = P.requests | (peers[index].confirmed_height == EVERY_HEIGHT) << index
     }
     index = 0
 }
 
-#ifdef BUG_WELCOME_DESPITE_PROPOSAL
-#define MAY_WELCOME true
+#ifdef BUG_CONFIRMATION_DESPITE_PROPOSAL
+#define MAY_CONFIRM true
 #else
-#define MAY_WELCOME (!P.has_seen_proposal)
+#define MAY_CONFIRM (!P.has_seen_proposal)
 #endif
-#ifdef BUG_WELCOME_WITHOUT_QUORUM
+#ifdef BUG_CONFIRMATION_WITHOUT_QUORUM
 #define IS_PREPARED (ANSWERED(P.answers) != 0)
 #else
 #define IS_PREPARED IS_QUORUM(P.answers, ALL_PEERS)
@@ -250,20 +250,20 @@ proctype run_proposer(byte proposer) {
     d_step {
         HEIGHT(proposer) <= chosen_height + 1;
         printf("proposer %d starts its ballot\n", proposer);
-        receive_hellos();
+        receive_freshness_requests();
         P.phase = PREPARING
     }
     d_step {
         IS_PREPARED;
-#ifdef BUG_WELCOME_FROM_EARLIER_BALLOT
-        receive_hellos();
+#ifdef BUG_CONFIRMATION_FROM_EARLIER_BALLOT
+        receive_freshness_requests();
 #endif
         if
-        :: MAY_WELCOME ->
-            INSTANCE(HEIGHT(proposer)).welcomes = INSTANCE(HEIGHT(proposer)).welcomes | P.hellos
+        :: MAY_CONFIRM ->
+            INSTANCE(HEIGHT(proposer)).confirmations = INSTANCE(HEIGHT(proposer)).confirmations | P.requests
         :: else
         fi;
-        P.hellos = 0;
+        P.requests = 0;
         P.has_seen_proposal = false;
         clear_answers(P.answers);
         P.phase = ACCEPTING

@@ -3,7 +3,7 @@
  * Proposers 0 and 1 compete for height 1, each with another registry. Proposers 2 and 3 compete
  * for height 2. Property: at each height, no two proposers learn different decisions.
  *
- * A process that starts while height h is not chosen is welcomed at h at once, which is the
+ * A process that starts while height h is not chosen is confirmed at h at once, which is the
  * earliest that freshness.pml permits.
  */
 
@@ -35,7 +35,7 @@ typedef Proposer {
 }
 
 typedef Peer {
-    byte welcomed_height; /* in memory; the other fields are on disk */
+    byte confirmed_height; /* in memory; the other fields are on disk */
     byte height = 1; /* lowest height that the peer does not know to be chosen */
     byte promised_ballot;
     byte accepted_ballot;
@@ -51,7 +51,7 @@ byte chosen_decisions[2];
 #define CHOSEN(height) chosen_decisions[(height) - 1]
 #define UNDECIDED_HEIGHT (1 + (CHOSEN(1) != NONE) + (CHOSEN(2) != NONE))
 #define STATUS \
-    (A.height > A.welcomed_height -> FRESH : (A.height <= A.wiped_height -> WIPED : SUSPECT))
+    (A.height > A.confirmed_height -> FRESH : (A.height <= A.wiped_height -> WIPED : SUSPECT))
 
 #ifdef BUG_UNREGISTERED_PEER_COUNTS
 #define IS_ACCEPTOR true
@@ -126,21 +126,21 @@ proctype run_peer(byte peer) {
     do
     ANY_PROPOSER(deliver_request)
     :: d_step { A.height == 1 && CHOSEN(1) != NONE; enter_height(2) }
-    :: d_step { CONTAINS(RESTART_PEERS, peer); A.welcomed_height = UNDECIDED_HEIGHT }
+    :: d_step { CONTAINS(RESTART_PEERS, peer); A.confirmed_height = UNDECIDED_HEIGHT }
     :: d_step {
         /* The copy is the initial disk, which knows only the genesis. */
         CONTAINS(ROLLBACK_PEERS, peer);
         printf("peer %d is rolled back\n", peer);
         enter_height(1);
         A.wiped_height = 0;
-        A.welcomed_height = UNDECIDED_HEIGHT
+        A.confirmed_height = UNDECIDED_HEIGHT
     }
     :: d_step {
         CONTAINS(WIPE_PEERS, peer);
         printf("peer %d is wiped\n", peer);
         enter_height(1);
         A.wiped_height = UNDECIDED_HEIGHT;
-        A.welcomed_height = UNDECIDED_HEIGHT
+        A.confirmed_height = UNDECIDED_HEIGHT
     }
     od
 }

@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 from _harness import build_keyboard_workload, shuffle_peers
 from workload import Fault, Labels, Votes, Workload
 
-STATUS_TIMEOUT_S = 30
+STATUS_TIMEOUT_SECONDS = 30
 
 
 def get_manifest_path() -> Path:
@@ -32,7 +32,9 @@ def read_cell_leader(manifest_path: Path, peer: int) -> int | None:
     entry = next(entry for entry in entries if entry["index"] == peer)
     address = urlsplit(entry["api_url"]).netloc
     headers = {"Authorization": f"Bearer {entry['api_token']}"}
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=STATUS_TIMEOUT_S)) as api:
+    with contextlib.closing(
+        http.client.HTTPConnection(address, timeout=STATUS_TIMEOUT_SECONDS)
+    ) as api:
         api.request("GET", "/v1/status", headers=headers)
         return json.load(api.getresponse())["cell_leader"]
 

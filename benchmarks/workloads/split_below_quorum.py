@@ -8,7 +8,7 @@ Round 3: once every vote is acknowledged.
 from _harness import build_close_vote_generator, shuffle_peers
 from workload import Fault, Workload, generate_mobile_links
 
-PARTITION_S = 40.0  # longer than the straggler timeout
+PARTITION_SECONDS = 40.0  # longer than the straggler timeout
 
 
 def build_workload(peer_count: int, seed: int) -> Workload:
@@ -19,7 +19,7 @@ def build_workload(peer_count: int, seed: int) -> Workload:
             "partition",
             shuffle_peers(peer_count, seed + round_number)[quorum - 1 :],
             trigger,
-            duration_s=PARTITION_S,
+            duration_s=PARTITION_SECONDS,
         )
         for round_number, trigger in enumerate(
             ("start", "half_acknowledged", "all_acknowledged"), start=1

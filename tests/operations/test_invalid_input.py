@@ -34,8 +34,8 @@ def test_fragments_in_the_name_of_another_peer_are_no_vote():
     simulation = start_network(PEER_COUNT, straggler_timeout_seconds=5)
     epoch, sender, absent_voter = simulation.chain.epoch, 0, PEER_COUNT - 1
     admit_votes(simulation, [sender])
-    for slot, holder in enumerate(epoch.layout.cells[0].holders):
-        fragment = messages.Fragment(absent_voter, bytes(8), slot, bytes(8))
+    for fragment_index, holder in enumerate(epoch.layout.cells[0].holders):
+        fragment = messages.Fragment(absent_voter, bytes(8), fragment_index, bytes(8))
         deliver_message(
             simulation, sender, holder, messages.StoreFragments(epoch.height, [fragment])
         )
@@ -110,8 +110,8 @@ def test_any_registered_peer_can_read_the_vote_of_another():
 
     fragments = [f for r in replies if isinstance(r, messages.FragmentsReply) for f in r.fragments]
     assert {fragment.vote_id for fragment in fragments} == {get_vote_id(hash_integers(vote))}
-    data_by_slot = {fragment.slot: fragment.data for fragment in fragments}
-    slices = decode_fragments(data_by_slot, cell.slice_count, len(cell.holders))
+    data_by_index = {fragment.fragment_index: fragment.data for fragment in fragments}
+    slices = decode_fragments(data_by_index, cell.slice_count, len(cell.holders))
     assert VectorCodec(PROBE_COUNT, 5, None).decode_slices(slices).tolist() == vote
 
 

@@ -67,7 +67,12 @@ class MutatingNetwork:
 
     def start_peer(self, index):
         genesis, seed = Genesis(SETTINGS, b"", MEMBERS), self.random.getrandbits(128)
-        timing = Timing(repair_delay=3, settling_delay=3, repair_interval=3, abort_timeout=2)
+        timing = Timing(
+            repair_delay_seconds=3,
+            settling_delay_seconds=3,
+            repair_interval_seconds=3,
+            abort_timeout_seconds=2,
+        )
         return Peer(genesis, MEMBERS[index], self.storages[index], seed, self.now, timing)
 
     def apply_effects(self, index):

@@ -160,23 +160,23 @@ def test_consuming_peers_are_the_first_executors_of_the_consumers(peer_count):
 
 
 @pytest.mark.parametrize("peer_count", [2, 200])
-def test_kept_cells_equal_a_search_of_all_slots(peer_count):
+def test_repair_cells_equal_a_search_of_all_fragment_indices(peer_count):
     registry, settings = build_registry(peer_count), Settings(holders_per_cell=8)
     old, layout = (
         build_layout(registry, (), (), settings),
         build_layout(registry, [9], (), settings),
     )
-    keepers = [
+    repairers = [
         {
-            keeper
-            for slot in range(len(cell.holders))
-            for keeper in islice(layout.iterate_keepers(5, cell.index, slot), 3)
+            repairer
+            for fragment_index in range(len(cell.holders))
+            for repairer in islice(layout.iterate_repairers(5, cell.index, fragment_index), 3)
         }
         for cell in old.cells
     ]
     for peer in registry.members:
-        expected_cells = [index for index, peers in enumerate(keepers) if peer in peers]
-        assert layout.list_kept_cells(peer, 5, old.partition, 3) == expected_cells
+        expected_cells = [index for index, peers in enumerate(repairers) if peer in peers]
+        assert layout.list_repair_cells(peer, 5, old.partition, 3) == expected_cells
 
 
 def test_delegates_are_fast_and_evenly_loaded():

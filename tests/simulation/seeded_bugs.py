@@ -148,19 +148,26 @@ SEEDED_BUGS = {
         is_split_history,
     ),
     "empty_disk_is_taken_for_a_new_one": SeededBug(
-        {"standing"}, [Patch(Freshness.__init__, "math.inf if row is None", "0 if row is None")]
+        {"acceptor_status"},
+        [Patch(Freshness.__init__, "math.inf if row is None", "0 if row is None")],
     ),
     "process_is_fresh_one_height_early": SeededBug(
-        {"standing"},
-        [Patch(Freshness.get_standing, "> self._undecided_height", ">= self._undecided_height")],
+        {"acceptor_status"},
+        [
+            Patch(
+                Freshness.get_acceptor_status,
+                "> self._undecided_height",
+                ">= self._undecided_height",
+            )
+        ],
     ),
-    "process_is_welcomed_without_a_poll": SeededBug(
-        {"catch_up", "standing"},
+    "process_is_confirmed_without_a_poll": SeededBug(
+        {"catch_up", "acceptor_status"},
         [
             Patch(
                 Proposer.handle_report,
-                " if self._welcomed.get(p) == n",
-                " if self._epoch.height > 1 or self._welcomed.get(p) == n",
+                " if self._confirmed.get(p) == n",
+                " if self._epoch.height > 1 or self._confirmed.get(p) == n",
             )
         ],
     ),

@@ -41,7 +41,7 @@ def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
 
 
 def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
-    simulation = start_network(6, Timing(membership_delay=1))
+    simulation = start_network(6, Timing(membership_delay_seconds=1))
     client, first_vector = simulation.clients[0], [1] * PROBE_COUNT
     client.set_vector(1, first_vector)
     admit_votes(simulation, [0])
@@ -72,7 +72,7 @@ def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
     simulation = start_network(7)
     for peer in range(3):
         simulation.wipe_peer(peer)
-    simulation.network.lost_types = {messages.Welcome}
+    simulation.network.lost_types = {messages.FreshnessReply}
     simulation.start_peers(range(3))
     simulation.request_removal(simulation.nodes[6].process, [3, 4])
     simulation.scheduler.advance_time(60)
@@ -194,7 +194,9 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
         simulation.scheduler.advance_time(1)
 
     assert len(report_times) > 5
-    assert max(b - a for a, b in itertools.pairwise(report_times)) < Timing().abort_timeout / 2
+    assert (
+        max(b - a for a, b in itertools.pairwise(report_times)) < Timing().abort_timeout_seconds / 2
+    )
 
 
 def test_status_names_the_first_round_whose_labels_are_missing():

@@ -54,7 +54,7 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     submit_votes(simulation, [0])
     simulation.scheduler.advance_time(60)  # the retransmissions have their longest interval now
     message_counts = count_sent_messages(simulation)
-    simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay)
+    simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay_seconds)
     assert 0 < message_counts[Directive] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
 
 

@@ -36,7 +36,7 @@ from tests.simulation.support import (
     submit_votes,
 )
 
-FIXED_RATES = Timing(measurement_interval=0)
+FIXED_RATES = Timing(measurement_interval_seconds=0)
 
 
 def isolate_peer(simulation, peer, reachable_peers):
@@ -113,7 +113,7 @@ def test_overlapping_reads_are_not_taken_for_retransmissions():
     run_round(simulation, range(10))
     for stop in range(PROBE_COUNT, PROBE_COUNT - 5, -1):
         simulation.clients[0].read_tally(1, range(stop))
-        simulation.wait_for_answers(Timing().retry_delay)
+        simulation.wait_for_answers(Timing().retry_delay_seconds)
 
 
 def test_vote_is_carried_over_if_its_holders_return_before_the_close():

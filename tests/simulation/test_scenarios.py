@@ -31,7 +31,7 @@ from tests.simulation.support import (
     submit_votes,
 )
 
-REPAIR_SECONDS = Timing().repair_delay + 10 * Timing().repair_interval
+REPAIR_SECONDS = Timing().repair_delay_seconds + 10 * Timing().repair_interval_seconds
 
 
 def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
@@ -158,7 +158,7 @@ def test_idle_peers_only_compare_heights(stopped_count):
     simulation.scheduler.advance_time(120)
 
     counts = count_sent_messages(simulation)
-    simulation.scheduler.advance_time(10 * Timing().gossip_interval)
+    simulation.scheduler.advance_time(10 * Timing().gossip_interval_seconds)
 
     assert counts.keys() == {messages.Ping, messages.Pong}
     assert counts[messages.Ping] <= 10 * 20
@@ -201,7 +201,7 @@ def test_undecodable_slice_counts_as_abstentions():
 
 def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
     members = [build_member(index, 1_000 if index % 5 else 256) for index in range(60)]
-    simulation = start_network(members, Timing(measurement_interval=0), holders_per_cell=12)
+    simulation = start_network(members, Timing(measurement_interval_seconds=0), holders_per_cell=12)
     run_round(simulation, range(60))
     old_epoch, status = simulation.chain.epoch, get_status(simulation, 0)
     lost_peers = {status.cell_leader, status.proposer}

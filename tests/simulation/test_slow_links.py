@@ -21,7 +21,7 @@ CHUNK_BYTES = 16  # a proposal has about 8 chunks
 
 
 def start_slow_network(peer_count, seed, chunk_seconds, **settings):
-    timing = Timing(measurement_interval=0)
+    timing = Timing(measurement_interval_seconds=0)
     return start_network(
         peer_count, timing, seed, chunk_seconds, relay_chunk_bytes=CHUNK_BYTES, **settings
     )

@@ -14,7 +14,7 @@ from msgspec import Struct
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 
 
-class Standing(enum.Enum):
+class AcceptorStatus(enum.Enum):
     """How far an acceptor's state for one instance can be trusted."""
 
     FRESH = enum.auto()  # the process started before the instance did
@@ -30,16 +30,16 @@ class Responders(Struct, frozen=True, array_like=True):
     wiped: PeerSet = NO_PEERS
 
     @classmethod
-    def from_member(cls, index: int, standing: Standing) -> "Responders":
+    def from_member(cls, index: int, status: AcceptorStatus) -> "Responders":
         member = PeerSet.from_indices([index])
         return cls(
             member,
-            member if standing is Standing.SUSPECT else NO_PEERS,
-            member if standing is Standing.WIPED else NO_PEERS,
+            member if status is AcceptorStatus.SUSPECT else NO_PEERS,
+            member if status is AcceptorStatus.WIPED else NO_PEERS,
         )
 
     def __or__(self, other: "Responders") -> "Responders":
-        """Return the union. A member that replied from two processes keeps its worse standing."""
+        """Return the union. A member that replied from two processes keeps its worse status."""
         return Responders(
             self.members | other.members, self.suspect | other.suspect, self.wiped | other.wiped
         )
@@ -52,7 +52,7 @@ class Responders(Struct, frozen=True, array_like=True):
 class QuorumRule:
     members: PeerSet
     rollback_tolerance: int
-    minimum_count: int = 1  # of responders of any standing
+    minimum_count: int = 1  # of responders of any status
     # All members together are a quorum if at most this many of them are wiped. It must not exceed
     # half of the members, so that one member of every earlier quorum still has its disk.
     wipe_tolerance: int = 0

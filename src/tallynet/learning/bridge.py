@@ -110,20 +110,20 @@ class Bridge(Struct, frozen=True):
         stripe = self.select_stripe(round_number)
         changes = learner.measure_row_changes()
         _check_shape("measure_row_changes", changes, (self.architecture.row_count,))
-        slots = np.flatnonzero(changes[stripe] > 0)
-        slots = slots[np.argsort(-changes[stripe[slots]], kind="stable")]
-        rows = learner.get_rows(stripe[slots])
-        _check_shape("get_rows", rows, (len(slots), self.architecture.row_width))
+        offsets = np.flatnonzero(changes[stripe] > 0)
+        offsets = offsets[np.argsort(-changes[stripe[offsets]], kind="stable")]
+        rows = learner.get_rows(stripe[offsets])
+        _check_shape("get_rows", rows, (len(offsets), self.architecture.row_width))
         classes = self._quantize_rows(rows)
         codec = VectorCodec(self.probe_count, self.class_count, previous_labels)
 
         def build_vote(row_count: int) -> Array:
             vote = np.full(self.probe_count, ABSTAIN, np.int32)
-            vote.reshape(-1, self.architecture.row_width)[slots[:row_count]] = classes[:row_count]
+            vote.reshape(-1, self.architecture.row_width)[offsets[:row_count]] = classes[:row_count]
             return vote
 
         row_count = bisect.bisect_right(
-            range(1, len(slots) + 1),
+            range(1, len(offsets) + 1),
             self.budget_bytes,
             key=lambda count: len(codec.encode_slices(build_vote(count), 1)[0]),
         )

@@ -42,7 +42,7 @@ class Attempt:
         self._context = context
         self._freshness = freshness
         self._retries = Retries(context)
-        self._warm_up_time: float | None = context.now + context.timing.warm_up_delay
+        self._warm_up_time: float | None = context.now + context.timing.warm_up_delay_seconds
 
         cell_acceptor = DurableAcceptor(context, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(context, epoch, freshness, labels)
@@ -57,7 +57,7 @@ class Attempt:
         self.cell_leader = CellLeader(context, cell, store, cell_acceptor, router)
         self._proposer = Proposer(context, tallier, self.fleet_acceptor, self.relay, router)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
-            messages.Hello: self.cell_leader.handle_hello,
+            messages.FreshnessRequest: self.cell_leader.handle_freshness_request,
             messages.AdmitRequest: self.cell_leader.handle_admit_request,
             messages.Admission: self.voter.handle_admission,
             messages.Upload: self._disperser.handle_upload,
@@ -101,7 +101,7 @@ class Attempt:
         if self.is_ready:
             self.voter.check_timeouts()
         else:
-            self._send_hello()
+            self._send_freshness_request()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self._carrier.check_timeouts()
@@ -115,12 +115,12 @@ class Attempt:
             if self.epoch.height > BOOTSTRAP_HEIGHT:
                 self._warm_up()
 
-    def _send_hello(self) -> None:
+    def _send_freshness_request(self) -> None:
         context, height = self._context, self.epoch.height
         context.schedule_tick()
         leader = context.detector.select_peer(self.cell.iterate_leaders(height))
         if leader is not None and self._retries.claim_send(None, leader):
-            context.send_message(leader, messages.Hello(height, context.nonce))
+            context.send_message(leader, messages.FreshnessRequest(height, context.nonce))
 
     def _warm_up(self) -> None:
         """Take handshakes and phase 1 off the next round's critical path."""

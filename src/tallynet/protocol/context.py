@@ -52,7 +52,7 @@ class Context:
 
     @property
     def is_write_stalled(self) -> bool:
-        return self.now > self._write_time + self.timing.write_timeout
+        return self.now > self._write_time + self.timing.write_timeout_seconds
 
     def handle_write_done(self) -> None:
         self._write_time = math.inf
@@ -72,7 +72,7 @@ class Context:
             self.deadline = time
 
     def schedule_tick(self) -> None:
-        self.schedule_check(self.now + self.timing.tick_interval)
+        self.schedule_check(self.now + self.timing.tick_interval_seconds)
 
     def wait_until(self, time: float) -> bool:
         """Return whether `time` has come. If not, schedule a check for it."""
@@ -114,7 +114,7 @@ class Retries:
         """
         context = self._context
         destination = (peer, context.detector.get_session(peer))
-        delay, count = first_delay or context.timing.retry_delay, 0
+        delay, count = first_delay or context.timing.retry_delay_seconds, 0
         if (entry := self._entries.get(key)) is not None:
             is_redirected = entry.destination != destination
             if is_redirected and entry.redirection_count < MAX_REDIRECTION_COUNT:
@@ -122,7 +122,7 @@ class Retries:
             elif context.now < entry.repeat_time:
                 return False
             else:
-                delay = max(delay, min(2 * entry.delay, context.timing.max_retry_delay))
+                delay = max(delay, min(2 * entry.delay, context.timing.max_retry_delay_seconds))
                 count = entry.redirection_count if is_redirected else 0
         self._entries[key] = _Transmission(destination, context.now + delay, delay, count)
         return True

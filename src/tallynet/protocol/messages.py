@@ -32,7 +32,7 @@ Placements = dict[Natural, PeerIndex]  # the holder for each fragment index
 class Fragment(NamedTuple):
     voter: PeerIndex
     vote_id: VoteId
-    slot: Natural
+    fragment_index: Natural
     data: bytes
 
 
@@ -83,7 +83,7 @@ class LabelsReply(Message, tag=6):
     labels: EncodedLabels | None
 
 
-class Welcome(Message, tag=7):
+class FreshnessReply(Message, tag=7):
     """`undecided_height` was not chosen when the processes with these nonces started."""
 
     undecided_height: Natural
@@ -95,13 +95,13 @@ class JoinRequest(Message, tag=8):
     member: Member
 
 
-class Probe(Message, tag=50):
-    probe_id: Natural
+class MeasurementRequest(Message, tag=50):
+    request_id: Natural
     padding: bytes
 
 
-class ProbeReply(Message, tag=51):
-    probe_id: Natural
+class MeasurementReply(Message, tag=51):
+    request_id: Natural
 
 
 class AttemptMessage(Message):
@@ -111,7 +111,7 @@ class AttemptMessage(Message):
 # From a voter to its cell.
 
 
-class Hello(AttemptMessage, tag=10):
+class FreshnessRequest(AttemptMessage, tag=10):
     nonce: Natural
 
 
@@ -121,7 +121,7 @@ class AdmitRequest(AttemptMessage, tag=11):
 
 
 class Admission(AttemptMessage, tag=12):
-    """The committed vote in the receiver's slot; None if the cell has closed without one."""
+    """The receiver's committed vote; None if the cell has closed without one."""
 
     vote_id: VoteId | None
 
@@ -150,7 +150,7 @@ class StoreFragments(AttemptMessage, tag=15):
 
 
 class Receipts(AttemptMessage, tag=16):
-    """The (voter, vote id, slot) of fragments that the sender has fsynced."""
+    """The (voter, vote id, fragment index) of fragments that the sender has fsynced."""
 
     receipts: list[tuple[PeerIndex, VoteId, Natural]]
 
@@ -251,7 +251,7 @@ class CellUnreachable(AttemptMessage, tag=35):
     cell_index: Natural
 
 
-Answer = CellReport | Directive | Welcome | ProposerBlocked | CellUnreachable
+Answer = CellReport | Directive | FreshnessReply | ProposerBlocked | CellUnreachable
 
 
 class ForwardedAnswer(Message, tag=36):
@@ -325,7 +325,7 @@ class RestoreRequest(TallyMessage, tag=44):
 
     voter: PeerIndex
     vote_id: VoteId
-    slot: Natural
+    fragment_index: Natural
     unreachable: PeerSet
 
 
@@ -359,10 +359,10 @@ def encode_messages(messages: list[Message]) -> bytes:
 
 
 def split_frames(messages: list[Message]) -> list[list[Message]]:
-    """Return as few frames as possible, but let no chunk or probe delay what is before it."""
+    """Return as few frames as possible, but let no chunk or measurement delay what is before it."""
     frames: list[list[Message]] = []
     for message in messages:
-        if not frames or type(message) in (RelayChunk, Probe):
+        if not frames or type(message) in (RelayChunk, MeasurementRequest):
             frames.append([])
         frames[-1].append(message)
     return frames

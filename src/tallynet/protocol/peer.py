@@ -2,7 +2,7 @@
 
 The driver reports events through the `handle_` methods, then calls `collect_effects`. Client
 requests are idempotent polls: the driver repeats one when `Effects.has_progress` is set, and well
-within `Timing.demand_lease`, which renews the demand for whatever the peer is fetching for it.
+within `Timing.demand_lease_seconds`, which renews the demand for what the peer is fetching for it.
 """
 
 import contextlib
@@ -82,12 +82,12 @@ class Peer:
             messages.HistoryPage: context.verifier.guard_handler(self._catch_up.handle_page),
             messages.LabelsRequest: self._labels.handle_request,
             messages.LabelsReply: self._labels.handle_reply,
-            messages.Welcome: self._handle_welcome,
+            messages.FreshnessReply: self._handle_freshness_reply,
             messages.ForwardedAnswer: lambda _, item: forward_answer(
                 context, item.route, item.answer
             ),
-            messages.Probe: self._meter.handle_probe,
-            messages.ProbeReply: self._meter.handle_reply,
+            messages.MeasurementRequest: self._meter.handle_request,
+            messages.MeasurementReply: self._meter.handle_reply,
             messages.JoinRequest: self._handle_join_request,
         }
         self._attempt = self._start_attempt()
@@ -106,7 +106,7 @@ class Peer:
             # The next decision is normally on its way down the relay tree.
             is_expected = self.is_ready and message.height == context.height + 1
             is_expected = is_expected and type(message) is not messages.Decided
-            delay = context.timing.pull_delay if is_expected else 0
+            delay = context.timing.pull_delay_seconds if is_expected else 0
             self._catch_up.handle_higher_height(sender, message.height, delay)
 
     def handle_connection_failure(self, peer: int, now: float) -> None:
@@ -267,7 +267,8 @@ class Peer:
             if sender in self.registry.members:
                 self._talliers.handle_message(sender, message)
         elif message.height < context.height:
-            if type(message) is messages.Hello:  # others notice that they are behind by pinging
+            # Other senders notice that they are behind by pinging.
+            if type(message) is messages.FreshnessRequest:
                 context.send_message(sender, messages.Pong(context.height))
         elif attempt is not None and sender in attempt.epoch.registry.members:
             attempt.handlers[type(message)](sender, message)
@@ -277,10 +278,10 @@ class Peer:
         with contextlib.suppress(RemoteProtocolError):
             self._dispatch_message(sender, message)
 
-    def _handle_welcome(self, sender: int, welcome: messages.Welcome) -> None:
-        self._freshness.handle_welcome(sender, welcome)
+    def _handle_freshness_reply(self, sender: int, reply: messages.FreshnessReply) -> None:
+        self._freshness.handle_freshness_reply(sender, reply)
         if self._attempt is not None:
-            self._attempt.cell_leader.handle_welcome(sender, welcome)
+            self._attempt.cell_leader.handle_freshness_reply(sender, reply)
 
     def _handle_join_request(self, sender: int, request: messages.JoinRequest) -> None:
         self._membership.handle_join_request(sender, request)

@@ -50,10 +50,10 @@ class PathMonitor:
         """
         if not (stalled := self._list_stalled_connections()):
             return
-        probed = random.choice(stalled)
-        if await self._can_connect(probed.peer) and probed in self._list_stalled_connections():
-            broken = [c for c in self._list_connections() if c is probed or _is_silent(c)]
-            self._replace_connections(broken, f"only a new connection reaches peer {probed.peer}")
+        sampled = random.choice(stalled)
+        if await self._can_connect(sampled.peer) and sampled in self._list_stalled_connections():
+            broken = [c for c in self._list_connections() if c is sampled or _is_silent(c)]
+            self._replace_connections(broken, f"only a new connection reaches peer {sampled.peer}")
 
     def _list_stalled_connections(self) -> list[Connection]:
         return [

@@ -81,15 +81,17 @@ class FaultBounds:
             if 2 * len(holders) <= len(cell.holders):
                 return False
             for vote in final_round.counted.items():
-                slots = {slot for peer, slot in fragments[vote] if peer in holders}
-                if vote[0] in cell.voters and len(slots) < cell.slice_count:
+                fragment_indices = {
+                    fragment_index for peer, fragment_index in fragments[vote] if peer in holders
+                }
+                if vote[0] in cell.voters and len(fragment_indices) < cell.slice_count:
                     return False
         return True
 
     def _can_recover(self, new_wiped: set[int], new_removals: set[int]) -> bool:
         """Return whether at most half of the peers of the current and the next height are wiped.
 
-        A peer is wiped up to the height at which a quorum welcomes it, also for heights that it
+        A peer is wiped up to the height at which a quorum confirms it, also for heights that it
         never reached. It answers as wiped until it has the decision of that height.
         """
         wiped = new_wiped | {

@@ -18,7 +18,7 @@ _MESSAGE_TYPES: list[type] = [
     *(messages.Admission, messages.CarryReply, messages.CellClosed, messages.CellReply),
     *(messages.CellAppend, messages.Decided, messages.Directive, messages.HistoryPage),
     *(messages.Receipts, messages.RelayReply, messages.RelayRequest, messages.RestoreRequest),
-    *(messages.StoreFragments, messages.TaskResult, messages.Upload, messages.Welcome),
+    *(messages.StoreFragments, messages.TaskResult, messages.Upload, messages.FreshnessReply),
     messages.CellRequest,
 ]
 _TRIGGERS: list[type | Table] = [*_MESSAGE_TYPES, *Table]

@@ -66,9 +66,13 @@ class InvariantChecker:
         acceptors = ledger[height].admission_acceptors[voter, vote_id]
         if 2 * len(acceptors) <= holder_count:
             raise ViolationError("durability", f"{subject} is in the logs of {acceptors} only")
-        slots = {slot for _, slot in ledger[height].fragments[voter, vote_id]}
-        if len(slots) < holder_count - holder_count // 12:
-            raise ViolationError("durability", f"{subject} has the fragments {slots} only")
+        fragment_indices = {
+            fragment_index for _, fragment_index in ledger[height].fragments[voter, vote_id]
+        }
+        if len(fragment_indices) < holder_count - holder_count // 12:
+            raise ViolationError(
+                "durability", f"{subject} has the fragments {fragment_indices} only"
+            )
         if (height, cell.index) in self._coverages:
             self._check_closed_set(height, cell.index)
 
@@ -107,12 +111,12 @@ class InvariantChecker:
 
     def _check_cell_reply(self, process: Process, message: messages.CellReply) -> None:
         self._check_reply_is_durable(message.height, CELL_LOG, message.reply)
-        self._check_standing(process, message.height, message.reply)
+        self._check_acceptor_status(process, message.height, message.reply)
 
     def _check_relay_reply(self, process: Process, message: messages.RelayReply) -> None:
         self._check_reply_is_durable(message.height, FLEET_LOG, message.reply)
         if self._chain.get_epoch(message.height).layout.get_node(process.index) == message.node:
-            self._check_standing(process, message.height, message.reply)
+            self._check_acceptor_status(process, message.height, message.reply)
 
     def _check_reply_is_durable(self, height: int, log_name: bytes, reply: Reply) -> None:
         ledger = self._ledger.heights[height]
@@ -123,21 +127,21 @@ class InvariantChecker:
                 detail = f"peer {peer} has not fsynced its part of {reply} at height {height}"
                 raise ViolationError("durability", detail)
 
-    def _check_standing(self, process: Process, height: int, reply: Reply) -> None:
+    def _check_acceptor_status(self, process: Process, height: int, reply: Reply) -> None:
         peer, responders = process.index, reply.responders
         if peer not in responders.members or peer in responders.wiped:
             return
         if height <= process.node.storage.lost_height:
-            raise ViolationError("standing", f"peer {peer} is not wiped for height {height}")
+            raise ViolationError("acceptor_status", f"peer {peer} is not wiped for height {height}")
         if peer not in responders.suspect and height <= self._starts[peer].earlier_height:
             detail = f"peer {peer} is fresh for height {height}, which an earlier process reached"
-            raise ViolationError("standing", detail)
+            raise ViolationError("acceptor_status", detail)
 
     def _check_receipts(self, process: Process, message: messages.Receipts) -> None:
         fragments = self._ledger.heights[message.height].fragments
-        for voter, vote_id, slot in message.receipts:
-            if (process.index, slot) not in fragments[voter, vote_id]:
-                detail = f"peer {process.index} has not fsynced fragment {slot} of peer {voter}"
+        for voter, vote_id, index in message.receipts:
+            if (process.index, index) not in fragments[voter, vote_id]:
+                detail = f"peer {process.index} has not fsynced fragment {index} of peer {voter}"
                 raise ViolationError("durability", detail)
 
     def _check_cell_report(self, process: Process, report: messages.CellReport) -> None:

@@ -30,7 +30,7 @@ class HeightLedger:
     )
     # By cell: the closed log with the highest ballot. It equals the committed one, if there is one.
     closed_sets: dict[int, tuple[Ballot, Admissions]] = field(default_factory=dict)
-    # The (peer, slot) of each vote's fragments.
+    # The (peer, fragment index) of each vote's fragments.
     fragments: dict[_VoteKey, set[tuple[int, int]]] = field(
         default_factory=lambda: defaultdict(set)
     )
@@ -47,8 +47,10 @@ class Ledger:
             if table is Table.ACCEPTOR:
                 self._record_acceptor(process.index, height, name, decode_value(row, AcceptorState))
             elif table is Table.FRAGMENT:
-                for voter, vote_id, slot, _ in decode_value(row, list[Fragment]):
-                    self.heights[height].fragments[voter, vote_id].add((process.index, slot))
+                for voter, vote_id, fragment_index, _ in decode_value(row, list[Fragment]):
+                    self.heights[height].fragments[voter, vote_id].add(
+                        (process.index, fragment_index)
+                    )
 
     def _record_acceptor(self, peer: int, height: int, name: bytes, state: AcceptorState) -> None:
         ledger, key = self.heights[height], (name, peer)

@@ -193,14 +193,14 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
         is_reordering=random.random() < 0.5,
     )
     timing = Timing(
-        tally_timeout=random.choice([10, 30, 300]),
-        carry_timeout=random.choice([10, 60]),
-        membership_delay=random.choice([5, 60]),
-        repair_delay=(repair_delay := random.choice([5, 600])),
-        settling_delay=repair_delay / 10,
-        repair_interval=random.choice([3, 30]),
+        tally_timeout_seconds=random.choice([10, 30, 300]),
+        carry_timeout_seconds=random.choice([10, 60]),
+        membership_delay_seconds=random.choice([5, 60]),
+        repair_delay_seconds=(repair_delay_seconds := random.choice([5, 600])),
+        settling_delay_seconds=repair_delay_seconds / 10,
+        repair_interval_seconds=random.choice([3, 30]),
         # The links have no rate, so a measurement ends the roles of thin peers.
-        measurement_interval=random.choice([0, 0, 20, 3_600]),
+        measurement_interval_seconds=random.choice([0, 0, 20, 3_600]),
     )
     workload = Workload(
         max_vote_delay_seconds=random.choice([0.1, 2, 10]),

@@ -25,13 +25,13 @@ from tallynet.protocol.messages import (
     CellReply,
     CellReport,
     Directive,
-    Hello,
+    FreshnessReply,
+    FreshnessRequest,
     ProgressReport,
     ProposerBlocked,
     Receipts,
     Route,
     UploadRequest,
-    Welcome,
 )
 from tallynet.protocol.recovery.carry import CarryTracker
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -62,7 +62,7 @@ class CellLeader:
         self._log = CellReplicator(context, epoch.height, cell, acceptor, self._handle_commit)
         self._requests = RoleRequests(context)
         self._retries = Retries(context)
-        self._hellos: dict[int, tuple[int, float]] = {}  # peer -> (nonce, expiry)
+        self._freshness_requests: dict[int, tuple[int, float]] = {}  # peer -> (nonce, expiry)
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
         self._is_voting = False
@@ -77,15 +77,18 @@ class CellLeader:
         if next(self._cell.iterate_leaders(self._epoch.height)) == self._context.index:
             self._log.check_timeouts()
 
-    def handle_hello(self, sender: int, hello: Hello) -> None:
+    def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         context = self._context
-        self._hellos[sender] = (hello.nonce, context.now + context.timing.demand_lease)
+        self._freshness_requests[sender] = (
+            request.nonce,
+            context.now + context.timing.demand_lease_seconds,
+        )
         self._take_role(is_voting=False)
 
-    def handle_welcome(self, sender: int, welcome: Welcome) -> None:
-        for peer, nonce in welcome.nonces.items():
-            if peer in self._hellos and self._hellos[peer][0] == nonce:
-                del self._hellos[peer]
+    def handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
+        for peer, nonce in reply.nonces.items():
+            if peer in self._freshness_requests and self._freshness_requests[peer][0] == nonce:
+                del self._freshness_requests[peer]
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if sender not in self._cell.voters:
@@ -117,7 +120,7 @@ class CellLeader:
         self._carry.withdraw_announcements(sender)
 
     def handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
-        expiry = self._context.now + 1.5 * self._context.timing.max_retry_delay
+        expiry = self._context.now + 1.5 * self._context.timing.max_retry_delay_seconds
         self._blocked_proposers[message.proposer] = expiry
 
     def handle_directive(self, route: Route, directive: Directive) -> None:
@@ -140,10 +143,12 @@ class CellLeader:
 
     def check_timeouts(self) -> None:
         context, now = self._context, self._context.now
-        if not (self._is_voting or self._hellos):
+        if not (self._is_voting or self._freshness_requests):
             return
         context.schedule_tick()
-        self._hellos = {peer: hello for peer, hello in self._hellos.items() if now < hello[1]}
+        self._freshness_requests = {
+            peer: request for peer, request in self._freshness_requests.items() if now < request[1]
+        }
         candidates = self._cell.iterate_leaders(self._epoch.height)
         was_leading, self._is_leading = self._is_leading, self._requests.should_lead(candidates)
         if not self._is_leading:
@@ -152,7 +157,7 @@ class CellLeader:
         if self._is_voting:
             first = next(self._cell.iterate_leaders(self._epoch.height))
             if not was_leading and first != context.index:  # a failure is rarely the only one
-                context.detector.probe_peers(self._cell.voters)
+                context.detector.ping_peers(self._cell.voters)
             for voter in self._cell.holders + self._cell.other_voters:
                 context.detector.watch_peer(voter)
             _, is_closed = self._get_committed()
@@ -192,7 +197,9 @@ class CellLeader:
             self._should_close and not self._carry.is_pending(proposed.admissions)
         )
         if batch:
-            self._batch_time = min(self._batch_time, context.now + context.timing.batch_delay)
+            self._batch_time = min(
+                self._batch_time, context.now + context.timing.batch_delay_seconds
+            )
         if is_close or (batch and context.wait_until(self._batch_time)):
             if is_close and not is_complete:
                 context.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
@@ -232,7 +239,7 @@ class CellLeader:
             is_waiting=not is_closed and (is_missing_vote or self._carry.is_pending(admissions)),
             is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
             coverage=compute_coverage(admissions) if is_closed else None,
-            nonces={peer: nonce for peer, (nonce, _) in self._hellos.items()},
+            nonces={peer: nonce for peer, (nonce, _) in self._freshness_requests.items()},
             uplinks=dict(self._uplinks),
         )
 

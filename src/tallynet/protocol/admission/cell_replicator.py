@@ -100,7 +100,7 @@ class CellReplicator:
                 self._start_ballot()
             return
         self._check_quorums(leader)
-        if context.now < self._append_time + context.timing.retry_delay:
+        if context.now < self._append_time + context.timing.retry_delay_seconds:
             return
         for holder in self._cell.holders:
             length = self._lengths.get(holder)

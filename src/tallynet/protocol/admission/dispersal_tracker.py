@@ -14,9 +14,9 @@ from tallynet.protocol.topology.layout import Cell
 
 @dataclass(slots=True)
 class _Receipts:
-    own_slots: int = 0  # bitmap of the slots that their own holder has stored
-    # One more slot for each holder, so that losing a holder loses at most two counted fragments.
-    extra_slots: dict[int, int] = field(default_factory=dict)
+    own_bitmap: int = 0  # of the fragments that their own holder has stored
+    # One more fragment for each holder, so that losing a holder loses at most two that count.
+    extra_indices: dict[int, int] = field(default_factory=dict)
     progress_time: float = 0.0
     stall_count: int = 0
 
@@ -30,11 +30,11 @@ class DispersalTracker:
         self._context = context
         self._height = height
         self._cell = cell
-        self._slots = {holder: slot for slot, holder in enumerate(cell.holders)}
+        self._fragment_indices = {holder: index for index, holder in enumerate(cell.holders)}
         self._receipts: dict[tuple[int, VoteId], _Receipts] = defaultdict(_Receipts)
         self._retries = Retries(context)
         self._unreachable = NO_PEERS
-        self._reachable_slots = (1 << len(cell.holders)) - 1
+        self._reachable_bitmap = (1 << len(cell.holders)) - 1
         self._placements: Placements = dict(enumerate(cell.holders))
 
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
@@ -44,28 +44,30 @@ class DispersalTracker:
         self._check_vote(voter)
 
     def handle_receipts(self, sender: int, message: Receipts) -> None:
-        own_slot, now = self._slots.get(sender), self._context.now
+        own_index, now = self._fragment_indices.get(sender), self._context.now
         required_count = self._cell.required_fragment_count
-        if own_slot is None:
+        if own_index is None:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
-        for voter, vote_id, slot in message.receipts:
+        for voter, vote_id, index in message.receipts:
             receipts = self._receipts[voter, vote_id]
             receipts.progress_time = now
-            if slot == own_slot:
-                receipts.own_slots |= 1 << slot
-            elif slot < len(self._slots) and (
-                sender not in receipts.extra_slots or self._placements.get(slot) == sender
+            if index == own_index:
+                receipts.own_bitmap |= 1 << index
+            elif index < len(self._fragment_indices) and (
+                sender not in receipts.extra_indices or self._placements.get(index) == sender
             ):
-                receipts.extra_slots[sender] = slot
-            if receipts.own_slots.bit_count() + len(receipts.extra_slots) >= required_count:
+                receipts.extra_indices[sender] = index
+            if receipts.own_bitmap.bit_count() + len(receipts.extra_indices) >= required_count:
                 self._check_vote(voter)
 
     def find_holders(self, votes: Admissions) -> PeerSet:
         """Return the holders that have reported their own fragment of each of `votes`."""
-        slots = self._reachable_slots
+        bitmap = self._reachable_bitmap
         for vote in votes.items():
-            slots &= self._receipts[vote].own_slots
-        return PeerSet.from_indices(h for h, slot in self._slots.items() if slots >> slot & 1)
+            bitmap &= self._receipts[vote].own_bitmap
+        return PeerSet.from_indices(
+            h for h, index in self._fragment_indices.items() if bitmap >> index & 1
+        )
 
     def request_missing_fragments(self, admitted: Admissions) -> set[int]:
         """Return the holders whose receipts are overdue."""
@@ -77,20 +79,20 @@ class DispersalTracker:
             if not context.detector.watch_peer(announcer):
                 continue
             receipts = self._receipts[voter, vote_id]
-            is_stalled = context.now > receipts.progress_time + context.timing.ping_timeout
+            is_stalled = context.now > receipts.progress_time + context.timing.ping_timeout_seconds
             if is_stalled and self._retries.claim_send(voter, announcer):
-                skipped_slots = self._get_durable_slots(receipts)
+                skipped_bitmap = self._get_durable_bitmap(receipts)
             elif (
-                self._reachable_slots.bit_count() < self._cell.required_fragment_count
+                self._reachable_bitmap.bit_count() < self._cell.required_fragment_count
                 and not is_stalled
                 and self._retries.claim_send(
-                    (voter, self._unreachable), announcer, context.timing.demand_lease
+                    (voter, self._unreachable), announcer, context.timing.demand_lease_seconds
                 )
             ):
-                skipped_slots = self._get_durable_slots(receipts) | self._reachable_slots
+                skipped_bitmap = self._get_durable_bitmap(receipts) | self._reachable_bitmap
             else:
                 continue
-            placements = {s: h for s, h in self._placements.items() if not skipped_slots >> s & 1}
+            placements = {i: h for i, h in self._placements.items() if not skipped_bitmap >> i & 1}
             if is_stalled:
                 receipts.stall_count += 1
                 if receipts.stall_count % 2 == 0:
@@ -101,45 +103,45 @@ class DispersalTracker:
                 overdue_holders.update(placements.values())
         return overdue_holders
 
-    def _find_other_holders(self, receipts: _Receipts, slots: Iterable[int]) -> Placements:
-        """Move `slots` to holders that the disperser is known to reach."""
-        reached = receipts.own_slots & self._reachable_slots
+    def _find_other_holders(self, receipts: _Receipts, indices: Iterable[int]) -> Placements:
+        """Move the fragments `indices` to holders that the disperser is known to reach."""
+        reached = receipts.own_bitmap & self._reachable_bitmap
         holders = [
             holder
-            for holder, slot in reversed(self._slots.items())
-            if reached >> slot & 1 and holder not in receipts.extra_slots
+            for holder, index in reversed(self._fragment_indices.items())
+            if reached >> index & 1 and holder not in receipts.extra_indices
         ]
-        return dict(zip(slots, holders, strict=False))
+        return dict(zip(indices, holders, strict=False))
 
     def _check_vote(self, voter: int) -> bool:
         """Return whether enough distinct fragments are durable on reachable holders."""
         if voter not in self.durable and voter in self.announced:
             self._update_placements()
             vote_id = self.announced[voter][0]
-            slots = self._get_durable_slots(self._receipts[voter, vote_id])
-            if slots.bit_count() >= self._cell.required_fragment_count:
+            bitmap = self._get_durable_bitmap(self._receipts[voter, vote_id])
+            if bitmap.bit_count() >= self._cell.required_fragment_count:
                 self.durable[voter] = vote_id
         return voter in self.durable
 
-    def _get_durable_slots(self, receipts: _Receipts) -> int:
-        slots = receipts.own_slots & self._reachable_slots
-        for holder, slot in receipts.extra_slots.items():
+    def _get_durable_bitmap(self, receipts: _Receipts) -> int:
+        bitmap = receipts.own_bitmap & self._reachable_bitmap
+        for holder, index in receipts.extra_indices.items():
             if holder not in self._unreachable:
-                slots |= 1 << slot
-        return slots
+                bitmap |= 1 << index
+        return bitmap
 
     def _update_placements(self) -> None:
-        """Give each slot of an unreachable holder to a different reachable holder."""
+        """Give each fragment of an unreachable holder to a different reachable holder."""
         unreachable = self._context.detector.suspected & self._cell.rule.members
         if unreachable == self._unreachable:
             return
         self._unreachable = unreachable
-        self._placements = {s: h for h, s in self._slots.items() if h not in unreachable}
-        self._reachable_slots = sum(1 << slot for slot in self._placements)
+        self._placements = {i: h for h, i in self._fragment_indices.items() if h not in unreachable}
+        self._reachable_bitmap = sum(1 << index for index in self._placements)
         spare_holders = set(self._placements.values())
-        for slot in sorted(self._slots[holder] for holder in unreachable):
-            for holder in self._cell.iterate_slot_candidates(slot):
+        for index in sorted(self._fragment_indices[holder] for holder in unreachable):
+            for holder in self._cell.iterate_fragment_holders(index):
                 if holder in spare_holders:
                     spare_holders.remove(holder)
-                    self._placements[slot] = holder
+                    self._placements[index] = holder
                     break

@@ -66,7 +66,7 @@ class Holder:
             self._report_fragments()
             context.disk.call_after_sync(self._schedule_idle_work)
         elif self._report_time == math.inf:
-            self._report_time = context.now + context.timing.batch_delay
+            self._report_time = context.now + context.timing.batch_delay_seconds
             context.schedule_check(self._report_time)
 
     def handle_request(self, sender: int, message: CellRequest) -> None:
@@ -79,7 +79,9 @@ class Holder:
         self._acceptor.handle_request(message.request, send_reply)
         if isinstance(message.request, Prepare) or self._acceptor.state.promised > previous_ballot:
             fragments = self._store.fragments  # a new leader has none of the earlier receipts
-            self._unreported = [(*key, slot) for key in fragments for slot in fragments[key]]
+            self._unreported = [
+                (*key, fragment_index) for key in fragments for fragment_index in fragments[key]
+            ]
         self._report_fragments()  # shares the acceptor's fsync
 
     def handle_append(self, sender: int, append: CellAppend) -> None:

@@ -25,8 +25,8 @@ from tallynet.protocol.topology.layout import Cell
 
 # Background repair puts a fragment on one of this many peers. It is looked for on twice as many,
 # because peers that have joined or returned since then may come first.
-KEEPER_CHOICE_COUNT = 3
-KEEPER_SEARCH_DEPTH = 2 * KEEPER_CHOICE_COUNT
+REPAIRER_CHOICE_COUNT = 3
+REPAIRER_SEARCH_DEPTH = 2 * REPAIRER_CHOICE_COUNT
 
 
 class VoteStore:
@@ -42,27 +42,29 @@ class VoteStore:
 
     @cached_property
     def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
-        """The data by (voter, vote id), then by slot."""
+        """The data by (voter, vote id), then by fragment index."""
         fragments: dict[tuple[int, VoteId], dict[int, bytes]] = {}
         for _, row in sorted(
             self._context.disk.read_rows(Table.FRAGMENT, self.epoch.height).items()
         ):
-            for voter, vote_id, slot, data in decode_value(row, list[Fragment]):
-                fragments.setdefault((voter, vote_id), {}).setdefault(slot, data)
+            for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):
+                fragments.setdefault((voter, vote_id), {}).setdefault(fragment_index, data)
         return fragments
 
-    def get_fragment(self, voter: int, vote_id: VoteId, slot: int) -> bytes | None:
-        slots = self.fragments.get((voter, vote_id))
-        return None if slots is None else slots.get(slot)
+    def get_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bytes | None:
+        data_by_index = self.fragments.get((voter, vote_id))
+        return None if data_by_index is None else data_by_index.get(fragment_index)
 
     def add_fragment(self, fragment: Fragment) -> None:
         """Keep `fragment` in memory until `save_fragments`. A stored one is never replaced."""
-        voter, vote_id, slot, data = fragment
-        if slot >= len(self.get_voter_cell(voter).holders):
-            raise RemoteProtocolError(f"slot is {slot}; the cell of peer {voter} has fewer")
-        slots = self.fragments.setdefault((voter, vote_id), {})
-        if slot not in slots:
-            slots[slot] = data
+        voter, vote_id, fragment_index, data = fragment
+        if fragment_index >= len(self.get_voter_cell(voter).holders):
+            raise RemoteProtocolError(
+                f"fragment_index is {fragment_index}; the cell of peer {voter} has fewer"
+            )
+        data_by_index = self.fragments.setdefault((voter, vote_id), {})
+        if fragment_index not in data_by_index:
+            data_by_index[fragment_index] = data
             self._unsaved.append(fragment)
             self.on_change()
 
@@ -106,20 +108,22 @@ class VoteStore:
         """
         context, height = self._context, self.epoch.height
         if context.height == height and context.now >= self._report_time:
-            self._report_time = context.now + context.timing.retry_delay
+            self._report_time = context.now + context.timing.retry_delay_seconds
             is_vote = isinstance(message, VoteLost)
             context.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
             proposer = context.detector.select_peer(self.epoch.layout.iterate_proposers(height))
             if proposer is not None:
                 context.send_message(proposer, message)
 
-    def iterate_keepers(self, cell: Cell) -> Iterator[int]:
+    def iterate_repairers(self, cell: Cell) -> Iterator[int]:
         """Yield the peers that can have fragments of `cell` from background repair."""
         current = self._history.epoch
         if self.epoch.round_number < current.round_number:
-            for slot in range(len(cell.holders)):
-                keepers = current.layout.iterate_keepers(self.epoch.height, cell.index, slot)
-                yield from itertools.islice(keepers, KEEPER_SEARCH_DEPTH)
+            for fragment_index in range(len(cell.holders)):
+                repairers = current.layout.iterate_repairers(
+                    self.epoch.height, cell.index, fragment_index
+                )
+                yield from itertools.islice(repairers, REPAIRER_SEARCH_DEPTH)
 
     def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
         context, cell_index = self._context, request.cell_index
@@ -156,7 +160,7 @@ class VoteStore:
         context, height = self._context, self.epoch.height
         return Fetch(
             context,
-            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_keepers(cell)),
+            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
             lambda: ClosedSetRequest(context.height, height, cell.index),
             lambda: self.report_loss(ClosedSetLost(height, cell.index)),
         )

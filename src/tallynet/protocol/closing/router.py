@@ -90,7 +90,7 @@ class Router:
         context.count_mark(Mark.CELL_MESSAGE_FORWARDED)
         skipped_count = len(message.skipped) if isinstance(message, CellReport) else None
         key = (message.cell_index, len(route), route[-1], skipped_count)
-        expiry = context.now + context.timing.demand_lease
+        expiry = context.now + context.timing.demand_lease_seconds
         self._deliveries[key] = _Delivery(replace(message, route=route), expiry, set())
         self._advance_delivery(key)
 

@@ -75,7 +75,8 @@ class Supervisor:
         """Whether the tally has long been held up by reports of a minority, which may be wrong."""
         context = self._context
         return (
-            context.now > self._closed_time + 2 * context.timing.demand_lease and self._is_minority
+            context.now > self._closed_time + 2 * context.timing.demand_lease_seconds
+            and self._is_minority
         )
 
     @property
@@ -153,10 +154,11 @@ class Supervisor:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
             return Mark.ABORTED_FOR_CELL, reason
         reason, report_time = self._loss
-        if now < report_time + timing.abort_timeout:
+        if now < report_time + timing.abort_timeout_seconds:
             return Mark.ABORTED_FOR_LOST_VOTE, reason
-        if now > self._closed_time + timing.tally_timeout:
-            reason = f"the tally has not finished {timing.tally_timeout:g} s after the last Close"
+        if now > self._closed_time + timing.tally_timeout_seconds:
+            seconds = timing.tally_timeout_seconds
+            reason = f"the tally has not finished {seconds:g} s after the last Close"
             return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
         return None
 
@@ -168,17 +170,21 @@ class Supervisor:
         """
         context, now, unreachable = self._context, self._context.now, self.unreachable
         timing = context.timing
-        if self._is_minority and now > self._poll_time + timing.demand_lease:
+        if self._is_minority and now > self._poll_time + timing.demand_lease_seconds:
             self._minority_time = now
         # If a peer of the layout is gone, some output will probably never be pushed.
-        delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay
+        delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay_seconds
         if not context.wait_until(self._closed_time + delay):
             return
         # Each change is passed on to all unfinished tasks, so changes are collected first.
-        interval = timing.poll_interval if unreachable - self._shared else timing.ping_timeout
+        interval = (
+            timing.poll_interval_seconds
+            if unreachable - self._shared
+            else timing.ping_timeout_seconds
+        )
         if now >= self._sharing_time + interval:
             self._shared, self._sharing_time = unreachable, now
-        is_settled = now >= self._minority_time + 2 * timing.ping_timeout
+        is_settled = now >= self._minority_time + 2 * timing.ping_timeout_seconds
         suspicions = self._shared if is_settled else NO_PEERS
         self._tallier.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
 
@@ -192,7 +198,9 @@ class Supervisor:
         )
         # A leader needs a moment to find out which of its old suspicions still hold, and peers
         # return in groups, after a partition or a restart.
-        if not is_waiting and context.wait_until(self._arrival_time + context.timing.close_delay):
+        if not is_waiting and context.wait_until(
+            self._arrival_time + context.timing.close_delay_seconds
+        ):
             self._should_close = True
         elif context.wait_until(self._quorum_time + context.settings.straggler_timeout_seconds):
             context.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
@@ -204,12 +212,12 @@ class Supervisor:
     def _send_directives(self) -> None:
         """Wake the cells' leaders, ask them to close, and tell them why the round is delayed."""
         context, height = self._context, self._epoch.height
-        is_delayed = context.now >= self._voting_time + 2 * context.timing.retry_delay
+        is_delayed = context.now >= self._voting_time + 2 * context.timing.retry_delay_seconds
         progress = self._describe_progress()
         is_news = (
             is_delayed
             and progress != self._progress
-            and context.now >= self._progress_time + context.timing.retry_delay
+            and context.now >= self._progress_time + context.timing.retry_delay_seconds
         )
         if is_news:
             self._progress, self._progress_time = progress, context.now

@@ -1,4 +1,4 @@
-"""The proposer ends an attempt with one decision, and welcomes processes that have started.
+"""The proposer ends an attempt with one decision, and confirms the freshness of new processes.
 
 Its ballots have a second use as *polls*: a completed phase 1 proves that the height is undecided,
 and shows which peers are reachable.
@@ -28,11 +28,11 @@ from tallynet.protocol.messages import (
     CellReport,
     ChangeRequest,
     Decided,
+    FreshnessReply,
     Nonces,
     ProposerBlocked,
     RelayReply,
     Route,
-    Welcome,
 )
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
@@ -73,7 +73,7 @@ class Proposer:
         # Processes by (peer, nonce), each with the route to the cell leader that reported it.
         self._unpolled: dict[tuple[int, int], Route] = {}
         self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
-        self._welcomed: Nonces = {}
+        self._confirmed: Nonces = {}
         # Since when polls have found a quorum, of about this size, while there was cause to end
         # the attempt without a result.
         self._stable_time = math.inf
@@ -92,8 +92,8 @@ class Proposer:
     def handle_report(self, route: Route, report: CellReport) -> None:
         context = self._context
         self.supervisor.handle_report(route, report)
-        known = {p: n for p, n in report.nonces.items() if self._welcomed.get(p) == n}
-        self._send_welcome(route, known)
+        known = {p: n for p, n in report.nonces.items() if self._confirmed.get(p) == n}
+        self._send_freshness_reply(route, known)
         for process in report.nonces.items():
             if process[0] not in known and process not in self._polled:
                 self._unpolled[process] = route
@@ -110,9 +110,11 @@ class Proposer:
 
     def check_timeouts(self) -> None:
         context = self._context
-        is_bootstrapping = self._epoch.height == BOOTSTRAP_HEIGHT and bool(self._welcomed)
-        has_hellos = self._unpolled or self._polled or self._is_renewing
-        if not (self.supervisor.is_voting or has_hellos or is_bootstrapping or self._changes):
+        is_bootstrapping = self._epoch.height == BOOTSTRAP_HEIGHT and bool(self._confirmed)
+        has_freshness_requests = self._unpolled or self._polled or self._is_renewing
+        if not (
+            self.supervisor.is_voting or has_freshness_requests or is_bootstrapping or self._changes
+        ):
             return
         context.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
@@ -138,7 +140,7 @@ class Proposer:
         is_due = bool(self._unpolled) or self._stable_time < math.inf
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._context.now - self._ballots.start_time
-        if poll_age >= self._context.timing.max_retry_delay:
+        if poll_age >= self._context.timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         return self._is_poll_complete and not self._leader.entries and is_due
 
@@ -186,7 +188,7 @@ class Proposer:
             self.supervisor.record_quorum()
             self._wiped |= leader.promised.wiped
             self._is_poll_complete = message.is_complete
-            self._welcome_processes(leader.promised.members)
+            self._confirm_processes(leader.promised.members)
             context.schedule_check(context.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
@@ -198,21 +200,21 @@ class Proposer:
         self._leader = None
         self._context.schedule_tick()
 
-    def _welcome_processes(self, promised: PeerSet) -> None:
-        """A process is welcomed with its own promise, which tells whether it is wiped."""
+    def _confirm_processes(self, promised: PeerSet) -> None:
+        """A process is confirmed with its own promise, which tells whether it is wiped."""
         nonces_by_route: dict[Route, Nonces] = defaultdict(dict)
         for peer, nonce in list(self._polled):
             if self._is_poll_complete or peer in promised:
                 route = self._polled.pop((peer, nonce))
-                nonces_by_route[route][peer] = self._welcomed[peer] = nonce
+                nonces_by_route[route][peer] = self._confirmed[peer] = nonce
         for route, nonces in nonces_by_route.items():
-            self._send_welcome(route, nonces)
+            self._send_freshness_reply(route, nonces)
 
-    def _send_welcome(self, route: Route, nonces: Nonces) -> None:
+    def _send_freshness_reply(self, route: Route, nonces: Nonces) -> None:
         if nonces:
             height = self._epoch.height
-            welcome = Welcome(height, height, nonces, self._is_renewing)
-            send_answer(self._context, route, welcome)
+            reply = FreshnessReply(height, height, nonces, self._is_renewing)
+            send_answer(self._context, route, reply)
 
     def _propose_decision(self, leader: Leader) -> None:
         epoch, labels = self._epoch, b""
@@ -242,11 +244,13 @@ class Proposer:
         self._broadcast_request(leader.build_accept(0))
 
     def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
-        # A process that is welcomed before this decision is fresh for round 1.
+        # A process that is confirmed before this decision is fresh for round 1.
         is_complete = (
-            reachable == self._epoch.registry.indices == PeerSet.from_indices(self._welcomed)
+            reachable == self._epoch.registry.indices == PeerSet.from_indices(self._confirmed)
         )
-        if is_complete or self._is_stable(reachable, self._context.timing.bootstrap_timeout):
+        if is_complete or self._is_stable(
+            reachable, self._context.timing.bootstrap_timeout_seconds
+        ):
             return Bootstrap()
         return None
 
@@ -254,7 +258,7 @@ class Proposer:
         cause = self.supervisor.find_obstacle() or self._find_cause_to_renew(leader)
         if cause is None:
             self._stable_time = math.inf
-        elif self._is_stable(leader.promised.members, self._context.timing.abort_timeout):
+        elif self._is_stable(leader.promised.members, self._context.timing.abort_timeout_seconds):
             self._context.count_mark(cause[0])
             return Abort(cause[1])
         return None
@@ -266,7 +270,9 @@ class Proposer:
             return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {len(self._wiped)}"
         if self.supervisor.has_quorum:
             return None
-        delay = context.timing.membership_delay if self.supervisor.admitted != NO_PEERS else 0
+        delay = (
+            context.timing.membership_delay_seconds if self.supervisor.admitted != NO_PEERS else 0
+        )
         if context.now >= self._changes.start_time + delay and any(
             self._changes.select_changes(
                 leader.promised.members, leader.promised, self._lacking_labels

@@ -21,10 +21,10 @@ from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.topology.layout import ROOT_NODE
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
-PARTIAL_REPLY_DELAY = 0.04
+PARTIAL_REPLY_DELAY_SECONDS = 0.04
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
-PROGRESS_REPLY_DELAY = 1.0
+PROGRESS_REPLY_DELAY_SECONDS = 1.0
 
 
 @dataclass
@@ -102,7 +102,7 @@ class Relay:
             self._start_node(node, chunks, message.unreachable, send_reply)
         elif position == (current.ballot, current.is_accept):
             current.send_reply = send_reply
-            current.expiry = self._context.now + self._context.timing.demand_lease
+            current.expiry = self._context.now + self._context.timing.demand_lease_seconds
             self._pass_on_replies(current)
             self._context.schedule_tick()
         elif request.ballot < current.ballot:
@@ -155,7 +155,7 @@ class Relay:
         """Return whether `broadcast` is a transfer in progress from another peer than `sender`."""
         context = self._context
         return (
-            context.now < broadcast.transfer_time + context.timing.ping_timeout
+            context.now < broadcast.transfer_time + context.timing.ping_timeout_seconds
             and bool(broadcast.pending_nodes)
             and broadcast.source != sender
             and broadcast.source not in context.detector.suspected
@@ -179,7 +179,7 @@ class Relay:
             self._contacted_peer, self._contact_time = server, context.now
             detector.send_ping(server)
         elif detector.was_heard_since(server, self._contact_time):
-            self._contact_time = context.now + context.timing.gossip_interval
+            self._contact_time = context.now + context.timing.gossip_interval_seconds
             context.schedule_check(self._contact_time)
 
     def _start_node(
@@ -195,7 +195,7 @@ class Relay:
             node, chunks, send_reply, Reply(chunks.head.ballot), pending_nodes, Retries(context)
         )
         broadcast.shared_suspicions = suspicions
-        broadcast.expiry = context.now + context.timing.demand_lease
+        broadcast.expiry = context.now + context.timing.demand_lease_seconds
         context.detector.adopt_suspicions(suspicions)
         if node == self._layout.get_node(context.index):
             pending_nodes.add(node)
@@ -209,7 +209,7 @@ class Relay:
         """Pass the request to this peer's acceptor, if this is its own node and all is here."""
         node = broadcast.node
         if not broadcast.chunks.is_complete:
-            self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY)
+            self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY_SECONDS)
         elif node in broadcast.pending_nodes:
             request = broadcast.chunks.assemble_request()
             if self._labels.find_missing_round() is not None:
@@ -221,7 +221,7 @@ class Relay:
     def _forward_request(self, broadcast: _Broadcast) -> None:
         context = self._context
         # An Accept carries the labels, and can take seconds to reach a whole subtree.
-        delay = context.timing.max_retry_delay if broadcast.is_accept else None
+        delay = context.timing.max_retry_delay_seconds if broadcast.is_accept else None
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
             server = context.detector.select_peer(self._layout.iterate_node_candidates(child))
             if server is None:
@@ -252,7 +252,7 @@ class Relay:
         if broadcast.node == ROOT_NODE or not broadcast.pending_nodes:
             self._pass_on_replies(broadcast)
         else:
-            self._schedule_reply(broadcast, PARTIAL_REPLY_DELAY)
+            self._schedule_reply(broadcast, PARTIAL_REPLY_DELAY_SECONDS)
 
     def _schedule_reply(self, broadcast: _Broadcast, delay: float) -> None:
         broadcast.reply_time = min(broadcast.reply_time, self._context.now + delay)

@@ -14,7 +14,7 @@ from tallynet.protocol.messages import ChangeRequest, JoinRequest
 from tallynet.protocol.serialization import RemoteProtocolError
 
 # A removal that the proposer keeps refusing is dropped after this many seconds.
-REMOVAL_LIFETIME = 600.0
+REMOVAL_LIFETIME_SECONDS = 600.0
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
 MAX_JOINS_PER_DECISION = 1_000
 
@@ -47,7 +47,7 @@ class PendingChanges:
         now = self._context.now
         if not self:
             self.start_time = now
-        expiry = now + (lifetime or self._context.timing.demand_lease)
+        expiry = now + (lifetime or self._context.timing.demand_lease_seconds)
         self._joins |= {member.index: (member, expiry) for member in joins}
         self._removals |= {removal.index: (removal, expiry) for removal in removals}
 
@@ -117,7 +117,7 @@ class MembershipAgent:
 
     def submit_changes(self, joins: list[Member], removals: list[Removal]) -> None:
         self._changes.add_changes(joins, [])
-        self._changes.add_changes([], removals, REMOVAL_LIFETIME)
+        self._changes.add_changes([], removals, REMOVAL_LIFETIME_SECONDS)
         self._retries = Retries(self._context)
         self._context.schedule_tick()
 

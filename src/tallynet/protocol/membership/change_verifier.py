@@ -123,5 +123,5 @@ class ChangeVerifier:
         if not self._genesis.operator_public_key:  # a simulated network, which has no keys
             return []
         if changes:
-            self._verified_expiry = self._context.now + self._context.timing.demand_lease
+            self._verified_expiry = self._context.now + self._context.timing.demand_lease_seconds
         return [change for change in changes if change not in self._verified]

@@ -38,13 +38,13 @@ class CarryTracker:
         context = self._context
         return (
             self._epoch.attempt > 1
-            and context.now < self._start_time + context.timing.carry_timeout
+            and context.now < self._start_time + context.timing.carry_timeout_seconds
             and any(v not in admitted and v not in self._without_vote for v in self._cell.voters)
         )
 
     def repeat_old_searches(self) -> None:
         """Call this before the cell closes: holders may have returned since a search failed."""
-        oldest_time = self._context.now - self._context.timing.retry_delay
+        oldest_time = self._context.now - self._context.timing.retry_delay_seconds
         self._without_vote = {v: t for v, t in self._without_vote.items() if t >= oldest_time}
         self._start_time, self._retries = math.inf, Retries(self._context)
 
@@ -53,7 +53,7 @@ class CarryTracker:
             return
         context, detector = self._context, self._context.detector
         self._start_time = min(self._start_time, context.now)
-        has_waited = context.now >= self._start_time + context.timing.retry_delay
+        has_waited = context.now >= self._start_time + context.timing.retry_delay_seconds
         for voter in self._cell.voters:
             if voter in admitted or voter in self._without_vote:
                 continue
@@ -62,7 +62,7 @@ class CarryTracker:
                     continue
             elif detector.watch_peer(voter) and not has_waited:
                 continue
-            carrier = detector.select_peer(self._cell.iterate_helpers(voter))
+            carrier = detector.select_peer(self._cell.iterate_holders(voter))
             if carrier is not None and self._retries.claim_send(voter, carrier):
                 unreachable = self._epoch.registry.indices - self._epoch.layout.reachable
                 context.send_message(carrier, CarryRequest(self._epoch.height, voter, unreachable))

@@ -33,7 +33,9 @@ class CatchUp:
         self._history = history
         self._labels = labels
         self._apply_decisions = apply_decisions
-        self._gossip_time = context.now + context.random.uniform(0, context.timing.gossip_interval)
+        self._gossip_time = context.now + context.random.uniform(
+            0, context.timing.gossip_interval_seconds
+        )
         self._gossip_peer: int | None = None
         self._source: int | None = None
         self._source_height = 0
@@ -65,7 +67,7 @@ class CatchUp:
         start = max(1, request.start_height)
         decisions, change_count = self._read_page(start)
         if decisions:
-            delay = context.timing.max_retry_delay + change_count * SECONDS_PER_CHANGE
+            delay = context.timing.max_retry_delay_seconds + change_count * SECONDS_PER_CHANGE
             self._page_times[key] = context.now + delay
         labels, is_last = None, start + len(decisions) == history.height
         if is_last and request.last_final_round < history.last_final_round:
@@ -141,7 +143,7 @@ class CatchUp:
         The ping and its answer carry heights, so whichever side is behind finds out.
         """
         context, layout = self._context, self._history.epoch.layout
-        last_peer, interval = self._gossip_peer, context.timing.gossip_interval
+        last_peer, interval = self._gossip_peer, context.timing.gossip_interval_seconds
         node = layout.get_node(context.index)
         if node is None or not (
             last_peer is None

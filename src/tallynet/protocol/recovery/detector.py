@@ -25,7 +25,7 @@ WATCH_LEASE_TICKS = 4
 # Candidates that are pinged in parallel behind a silent one, so that timeouts do not add up.
 LOOKAHEAD_COUNT = 3
 # Failures arrive in bursts; one check handles all that arrive within this many seconds.
-REACTION_DELAY = 0.02
+REACTION_DELAY_SECONDS = 0.02
 
 
 @dataclass(slots=True)
@@ -64,11 +64,11 @@ class FailureDetector:
         if self._reported and peer in self._reported:
             self._adopt_suspicion(peer)
         is_suspected = peer in self.suspected
-        expiry = now + WATCH_LEASE_TICKS * self._timing.tick_interval
+        expiry = now + WATCH_LEASE_TICKS * self._timing.tick_interval_seconds
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
         else:
-            watch = self._watches[peer] = _Watch(expiry, now + self._timing.ping_interval)
+            watch = self._watches[peer] = _Watch(expiry, now + self._timing.ping_interval_seconds)
             context.schedule_tick()
             if is_suspected:
                 self._ping_watched_peer(peer, watch)
@@ -81,7 +81,7 @@ class FailureDetector:
             if self.watch_peer(peer):
                 if self._is_overdue(peer):
                     for backup in itertools.islice(iterator, LOOKAHEAD_COUNT + skipped_count):
-                        self._probe_peer(backup, self._timing.ping_timeout)
+                        self._ping_peer(backup, self._timing.ping_timeout_seconds)
                 return peer
         return None
 
@@ -94,15 +94,15 @@ class FailureDetector:
         preferred = [*itertools.islice(iterator, 1), *([] if current is None else [current])]
         return self.select_peer(itertools.chain(preferred, iterator))
 
-    def probe_predecessors(self, candidates: Iterable[int]) -> None:
+    def ping_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""
         for peer in itertools.takewhile(lambda peer: peer != self._context.index, candidates):
-            self._probe_peer(peer, self._timing.ping_timeout / 4)
+            self._ping_peer(peer, self._timing.ping_timeout_seconds / 4)
 
-    def probe_peers(self, peers: Iterable[int]) -> None:
+    def ping_peers(self, peers: Iterable[int]) -> None:
         """Ping `peers` without waiting for their silence first."""
         for peer in peers:
-            self._probe_peer(peer, self._timing.ping_timeout)
+            self._ping_peer(peer, self._timing.ping_timeout_seconds)
 
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
@@ -117,7 +117,7 @@ class FailureDetector:
         """
         now = self._context.now
         if peers:
-            if now > self._report_start_time + self._timing.demand_lease:
+            if now > self._report_start_time + self._timing.demand_lease_seconds:
                 self._reported, self._report_start_time = NO_PEERS, now
             self._reported, self._report_time = self._reported | peers, now
 
@@ -137,7 +137,7 @@ class FailureDetector:
     def record_message(self, sender: int) -> None:
         now = self._heard_times[sender] = self._context.now
         if (watch := self._watches.get(sender)) is not None:
-            watch.ping_time = now + self._timing.ping_interval
+            watch.ping_time = now + self._timing.ping_interval_seconds
             watch.suspicion_time, watch.ping_count = math.inf, 0
         if self.suspected and sender in self.suspected:
             self.suspected -= PeerSet.from_indices([sender])
@@ -164,22 +164,22 @@ class FailureDetector:
 
     def _is_overdue(self, peer: int) -> bool:
         watch = self._watches.get(peer)
-        overdue_margin = 0.75 * self._timing.ping_timeout
+        overdue_margin = 0.75 * self._timing.ping_timeout_seconds
         return watch is not None and self._context.now >= watch.suspicion_time - overdue_margin
 
-    def _probe_peer(self, peer: int, timeout: float) -> None:
+    def _ping_peer(self, peer: int, timeout: float) -> None:
         """Ping `peer` now, unless it was heard recently, and suspect it after `timeout`."""
         now = self._context.now
         if peer == self._context.index or not self.watch_peer(peer):
             return
-        if not self.was_heard_since(peer, now - self._timing.ping_interval):
+        if not self.was_heard_since(peer, now - self._timing.ping_interval_seconds):
             watch = self._watches[peer]
             if watch.ping_count == 0:
                 self._ping_watched_peer(peer, watch)
             watch.suspicion_time = min(watch.suspicion_time, now + timeout)
 
     def _ping_watched_peer(self, peer: int, watch: _Watch) -> None:
-        now, timeout = self._context.now, self._timing.ping_timeout
+        now, timeout = self._context.now, self._timing.ping_timeout_seconds
         watch.ping_count += 1
         watch.ping_time = now + timeout * min(1, watch.ping_count / 4)
         watch.suspicion_time = min(watch.suspicion_time, now + timeout)
@@ -187,10 +187,12 @@ class FailureDetector:
 
     def _adopt_suspicion(self, peer: int) -> None:
         # Reports about a peer that has returned stay in circulation for a while.
-        lease = self._timing.demand_lease
+        lease = self._timing.demand_lease_seconds
         start_time = self._return_times.get(peer, -math.inf) + lease
         is_current = start_time <= self._context.now < self._report_time + lease
-        was_heard = self.was_heard_since(peer, self._report_time - self._timing.ping_interval)
+        was_heard = self.was_heard_since(
+            peer, self._report_time - self._timing.ping_interval_seconds
+        )
         if is_current and not was_heard and peer not in self.suspected:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)
 
@@ -201,4 +203,4 @@ class FailureDetector:
     def _record_change(self, peer: int, mark: Mark) -> None:
         self._sessions[peer] += 1
         self._context.count_mark(mark)
-        self._context.schedule_check(self._context.now + REACTION_DELAY)
+        self._context.schedule_check(self._context.now + REACTION_DELAY_SECONDS)

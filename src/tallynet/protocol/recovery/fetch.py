@@ -29,7 +29,7 @@ class Fetch:
         return self._context.now > self._expiry
 
     def renew_demand(self) -> None:
-        self._expiry = self._context.now + self._context.timing.demand_lease
+        self._expiry = self._context.now + self._context.timing.demand_lease_seconds
         self.send_request()
 
     def handle_refusal(self, peer: int) -> None:
@@ -45,7 +45,7 @@ class Fetch:
         sources = (peer for peer in self._iterate_sources() if peer not in self._refused)
         if (source := context.detector.select_peer(sources)) is None:
             self._refused = {context.index}
-            self._resume_time = context.now + context.timing.retry_delay
+            self._resume_time = context.now + context.timing.retry_delay_seconds
             self._has_failed = True
             context.schedule_tick()
         elif self._retries.claim_send(None, source):

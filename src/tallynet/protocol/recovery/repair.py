@@ -8,7 +8,7 @@ from collections import Counter, deque
 from itertools import islice
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.admission.vote_store import KEEPER_CHOICE_COUNT
+from tallynet.protocol.admission.vote_store import REPAIRER_CHOICE_COUNT
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.context import Context
@@ -16,7 +16,7 @@ from tallynet.protocol.marks import Mark
 from tallynet.protocol.tallying.talliers import Talliers
 from tallynet.protocol.topology.layout import Cell, Layout
 
-# Repair shares the links with rounds, so a peer requests this many fragments of a slot at a time.
+# Repair shares the links with rounds, so a peer requests this many fragments of a cell at a time.
 MAX_CONCURRENT_VOTE_COUNT = 8
 
 
@@ -29,10 +29,10 @@ class Repair:
         self._labels = labels
         self._talliers = talliers
         self._backfill_time = context.now
-        self._next_time = context.now + context.timing.repair_interval
+        self._next_time = context.now + context.timing.repair_interval_seconds
         # The round that was examined last. A process begins with those that its peer has missed.
         self._round_number = history.last_final_round
-        self._slots: list[tuple[Cell, int]] = []  # of that round, still to be repaired
+        self._assignments: list[tuple[Cell, int]] = []  # of that round, still to be repaired
         # Rounds that need nothing from this peer while the layout and the absent peers stay equal.
         self._verified_rounds: set[int] = set()
         self._verified_view: tuple[Layout, PeerSet] | None = None
@@ -42,17 +42,17 @@ class Repair:
     def check_timeouts(self) -> None:
         self._backfill_labels()
         if self._context.wait_until(self._next_time):
-            self._next_time = self._context.now + self._context.timing.repair_interval
+            self._next_time = self._context.now + self._context.timing.repair_interval_seconds
             self._context.schedule_check(self._next_time)
             self._examine_next_round()
-        if self._slots:
-            self._repair_slots()
+        if self._assignments:
+            self._repair_assignments()
 
     def _backfill_labels(self) -> None:
         """Fetch one round per tick, oldest first, so that each can come as a delta."""
         context, round_number = self._context, self._labels.find_missing_round()
         if round_number is not None and context.wait_until(self._backfill_time):
-            self._backfill_time = context.now + context.timing.tick_interval
+            self._backfill_time = context.now + context.timing.tick_interval_seconds
             context.schedule_tick()
             self._labels.fetch_labels(round_number)
 
@@ -63,23 +63,25 @@ class Repair:
             self._verified_view, self._verified_rounds = view, set()
         retained = range(history.first_retained_round, self._find_settled_round() + 1)
         self._verified_rounds &= set(retained)
-        self._slots = []
+        self._assignments = []
         if rounds := [number for number in retained if number not in self._verified_rounds]:
             self._round_number = next((n for n in rounds if n > self._round_number), rounds[0])
             epoch = history.build_epoch(history.list_heights(self._round_number)[-1])
-            self._slots = self._list_own_slots(epoch, absent=view[1])
-            if not self._slots:
+            self._assignments = self._list_own_assignments(epoch, absent=view[1])
+            if not self._assignments:
                 self._verified_rounds.add(self._round_number)
 
     def _find_settled_round(self) -> int:
-        """Return the last round that has been final for `settling_delay`.
+        """Return the last round that has been final for `settling_delay_seconds`.
 
         A holder misses fragments while it is cut off. Repair at that time would fail, and right
         after the partition it would compete with the round that was delayed.
         """
         now, samples = self._context.now, self._round_samples
         samples.append((now, self._history.last_final_round))
-        while len(samples) > 1 and samples[1][0] <= now - self._context.timing.settling_delay:
+        while (
+            len(samples) > 1 and samples[1][0] <= now - self._context.timing.settling_delay_seconds
+        ):
             samples.popleft()
         return samples[0][1]
 
@@ -87,57 +89,69 @@ class Repair:
         now, epoch = self._context.now, self._history.epoch
         unreachable = epoch.registry.indices - epoch.layout.reachable
         self._absence_times = {peer: self._absence_times.get(peer, now) for peer in unreachable}
-        limit = now - self._context.timing.repair_delay
+        limit = now - self._context.timing.repair_delay_seconds
         absent = (peer for peer, time in self._absence_times.items() if time <= limit)
         return PeerSet.from_indices(absent) | PeerSet.from_indices(epoch.registry.removed)
 
-    def _list_own_slots(self, epoch: Epoch, absent: PeerSet) -> list[tuple[Cell, int]]:
+    def _list_own_assignments(self, epoch: Epoch, absent: PeerSet) -> list[tuple[Cell, int]]:
         index, layout = self._context.index, epoch.layout
         cell_indices = {cell.index} if (cell := layout.get_cell(index)) else set()
         if absent:
             cell_indices.update(
-                self._history.epoch.layout.list_kept_cells(
-                    index, epoch.height, layout.partition, KEEPER_CHOICE_COUNT
+                self._history.epoch.layout.list_repair_cells(
+                    index, epoch.height, layout.partition, REPAIRER_CHOICE_COUNT
                 )
             )
-        slots = []
+        assignments = []
         for cell in (layout.cells[cell_index] for cell_index in sorted(cell_indices)):
             if index in cell.rule.members:
-                slots.append((cell, cell.holders.index(index)))
-            # As many slots may be empty as when a vote is admitted.
+                assignments.append((cell, cell.holders.index(index)))
+            # As many fragments may be missing as when a vote is admitted.
             if len(cell.rule.members - absent) < cell.required_fragment_count:
-                keepers = self._assign_keepers(epoch, cell, absent)
-                slots += [(cell, slot) for slot, keeper in keepers.items() if keeper == index]
-        return slots
+                repairers = self._assign_repairers(epoch, cell, absent)
+                assignments += [
+                    (cell, fragment_index)
+                    for fragment_index, repairer in repairers.items()
+                    if repairer == index
+                ]
+        return assignments
 
-    def _assign_keepers(self, epoch: Epoch, cell: Cell, absent: PeerSet) -> dict[int, int]:
-        """Give each slot of an absent holder to the candidate with the fewest slots of the cell."""
-        slot_counts, keepers = Counter(cell.holders), {}
-        for slot, holder in enumerate(cell.holders):
+    def _assign_repairers(self, epoch: Epoch, cell: Cell, absent: PeerSet) -> dict[int, int]:
+        """Give each absent holder's fragment to the candidate with the fewest of the cell."""
+        fragment_counts, repairers = Counter(cell.holders), {}
+        for fragment_index, holder in enumerate(cell.holders):
             if holder in absent:
-                ring = self._history.epoch.layout.iterate_keepers(epoch.height, cell.index, slot)
-                keepers[slot] = min(islice(ring, KEEPER_CHOICE_COUNT), key=slot_counts.__getitem__)
-                slot_counts[keepers[slot]] += 1
-        return keepers
+                ring = self._history.epoch.layout.iterate_repairers(
+                    epoch.height, cell.index, fragment_index
+                )
+                repairers[fragment_index] = min(
+                    islice(ring, REPAIRER_CHOICE_COUNT), key=fragment_counts.__getitem__
+                )
+                fragment_counts[repairers[fragment_index]] += 1
+        return repairers
 
-    def _repair_slots(self) -> None:
+    def _repair_assignments(self) -> None:
         height = self._history.list_heights(self._round_number)[-1]
-        self._slots = [item for item in self._slots if not self._repair_slot(height, *item)]
-        if self._slots:
+        self._assignments = [
+            item for item in self._assignments if not self._repair_assignment(height, *item)
+        ]
+        if self._assignments:
             self._context.schedule_tick()
         else:
             self._verified_rounds.add(self._round_number)
             self._talliers.get_store(height).save_fragments()
             self._context.disk.request_sync()
 
-    def _repair_slot(self, height: int, cell: Cell, slot: int) -> bool:
-        """Return whether this peer has the slot's fragment of every counted vote."""
+    def _repair_assignment(self, height: int, cell: Cell, fragment_index: int) -> bool:
+        """Return whether this peer has fragment `fragment_index` of every counted vote."""
         store = self._talliers.get_store(height)
         if (closed_set := store.fetch_closed_set(cell)) is None:
             return False
-        missing = [key for key in closed_set.items() if store.get_fragment(*key, slot) is None]
+        missing = [
+            key for key in closed_set.items() if store.get_fragment(*key, fragment_index) is None
+        ]
         if missing and (tallier := self._talliers.get_tallier(height)) is not None:
             self._context.count_mark(Mark.FRAGMENT_REPAIRED)
             for voter, vote_id in missing[:MAX_CONCURRENT_VOTE_COUNT]:
-                tallier.restorer.request_fragment(voter, vote_id, slot, NO_PEERS)
+                tallier.restorer.request_fragment(voter, vote_id, fragment_index, NO_PEERS)
         return not missing

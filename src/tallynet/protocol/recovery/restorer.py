@@ -43,7 +43,8 @@ class Rebuild:
     fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
     answered: set[int] = field(default_factory=set)
     contributors: set[int] = field(default_factory=set)
-    requests: dict[tuple[int, int], None] = field(default_factory=dict)  # ordered (peer, slot)
+    # An ordered set of (peer, fragment index).
+    requests: dict[tuple[int, int], None] = field(default_factory=dict)
 
 
 class Restorer:
@@ -57,11 +58,11 @@ class Restorer:
         self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
 
     def request_fragment(
-        self, voter: int, vote_id: VoteId, slot: int, unreachable: PeerSet
+        self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
     ) -> None:
         """Have the fragment added to the store. Repeat the call on every tick until it is."""
         context, cell = self._context, self._store.get_voter_cell(voter)
-        candidates: Iterable[int] = itertools.chain([voter], cell.iterate_helpers(voter))
+        candidates: Iterable[int] = itertools.chain([voter], cell.iterate_holders(voter))
         own_rebuild = self._rebuilds.get((voter, vote_id))
         if own_rebuild is not None and own_rebuild.has_failed and own_rebuild.vote is None:
             # Another peer may reach more holders than this one does.
@@ -70,9 +71,14 @@ class Restorer:
         restorer = context.detector.select_substitute(candidates, self._restorers.get(voter))
         if restorer is not None and restorer != context.index:
             self._restorers[voter] = restorer
-        if restorer is not None and self._retries.claim_send((voter, slot), restorer):
+        if restorer is not None and self._retries.claim_send((voter, fragment_index), restorer):
             request = RestoreRequest(
-                context.height, self._epoch.height, voter, vote_id, slot, unreachable & cell.voters
+                context.height,
+                self._epoch.height,
+                voter,
+                vote_id,
+                fragment_index,
+                unreachable & cell.voters,
             )
             context.send_message(restorer, request)
 
@@ -90,18 +96,20 @@ class Restorer:
                 ):
                     rebuild.vote = (get_vote_id(saved.digest), saved.slices)
             self._request_fragments(rebuild)
-        rebuild.expiry = context.now + context.timing.demand_lease
+        rebuild.expiry = context.now + context.timing.demand_lease_seconds
         return rebuild
 
     def forget_search(self, voter: int) -> None:
         del self._rebuilds[voter, None]
 
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
-        if request.slot >= len(self._store.get_voter_cell(request.voter).holders):
-            raise RemoteProtocolError(f"slot is {request.slot}; the cell has fewer")
+        if request.fragment_index >= len(self._store.get_voter_cell(request.voter).holders):
+            raise RemoteProtocolError(
+                f"fragment_index is {request.fragment_index}; the cell has fewer"
+            )
         self._context.detector.adopt_suspicions(request.unreachable)
         rebuild = self.rebuild_vote(request.voter, request.vote_id)
-        rebuild.requests[sender, request.slot] = None
+        rebuild.requests[sender, request.fragment_index] = None
         self._answer_requests(rebuild)
 
     def handle_restore_reply(self, sender: int, reply: RestoreReply) -> None:
@@ -112,9 +120,11 @@ class Restorer:
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
             rebuild.answered.add(sender)
-            for _, vote_id, slot, data in reply.fragments:
-                if rebuild.vote_id in (None, vote_id) and slot < len(rebuild.cell.holders):
-                    rebuild.fragments[vote_id][slot] = data
+            for _, vote_id, fragment_index, data in reply.fragments:
+                if rebuild.vote_id in (None, vote_id) and fragment_index < len(
+                    rebuild.cell.holders
+                ):
+                    rebuild.fragments[vote_id][fragment_index] = data
                     rebuild.contributors.add(sender)
             self._decode_vote(rebuild)
             self._answer_requests(rebuild)
@@ -132,14 +142,14 @@ class Restorer:
         if rebuild.vote is not None or not context.wait_until(rebuild.resume_time):
             return
         request = FragmentsRequest(context.height, height, rebuild.voter, rebuild.vote_id)
-        for sources in (rebuild.cell.holders, self._store.iterate_keepers(rebuild.cell)):
+        for sources in (rebuild.cell.holders, self._store.iterate_repairers(rebuild.cell)):
             pending = [
                 peer
                 for peer in dict.fromkeys(sources)
                 if peer not in rebuild.answered and context.detector.watch_peer(peer)
             ]
             for peer in pending:
-                if rebuild.retries.claim_send(peer, peer, context.timing.ping_timeout):
+                if rebuild.retries.claim_send(peer, peer, context.timing.ping_timeout_seconds):
                     context.send_message(peer, request)
                     if peer not in rebuild.cell.rule.members:
                         context.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)
@@ -155,7 +165,7 @@ class Restorer:
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
         is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
         rebuild.resume_time = (
-            rebuild.expiry if is_search else context.now + context.timing.retry_delay
+            rebuild.expiry if is_search else context.now + context.timing.retry_delay_seconds
         )
         context.schedule_tick()
 
@@ -178,9 +188,11 @@ class Restorer:
         if rebuild.vote is None or not rebuild.requests:
             return
         context, (vote_id, fragments) = self._context, rebuild.vote
-        if any(slot >= rebuild.cell.slice_count for _, slot in rebuild.requests):
+        if any(
+            fragment_index >= rebuild.cell.slice_count for _, fragment_index in rebuild.requests
+        ):
             fragments = encode_fragments(fragments, len(rebuild.cell.holders))
-        for peer, slot in rebuild.requests:
-            fragment = Fragment(rebuild.voter, vote_id, slot, fragments[slot])
+        for peer, fragment_index in rebuild.requests:
+            fragment = Fragment(rebuild.voter, vote_id, fragment_index, fragments[fragment_index])
             context.send_message(peer, RestoreReply(context.height, self._epoch.height, fragment))
         rebuild.requests.clear()

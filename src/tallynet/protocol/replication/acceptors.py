@@ -44,8 +44,8 @@ class DurableAcceptor:
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
-        standing = self._freshness.get_standing(self._epoch.height)
-        responder = Responders.from_member(self._context.index, standing)
+        status = self._freshness.get_acceptor_status(self._epoch.height)
+        responder = Responders.from_member(self._context.index, status)
         state, reply = apply_request(self.state, request, responder)
         if state != self.state:
             self.state = state

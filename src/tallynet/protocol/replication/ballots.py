@@ -14,13 +14,13 @@ class Ballots:
         self.start_time = -math.inf  # the earliest for the next ballot
         self._context = context
         self._highest_counter = 0
-        self._backoff = context.timing.retry_delay
+        self._backoff = context.timing.retry_delay_seconds
 
     def create_ballot(self, promised: Ballot) -> Ballot:
         """Return a ballot above `promised`, and above each one that has preempted this process."""
         context = self._context
         self._highest_counter = max(self._highest_counter, promised.counter) + 1
-        self.start_time = context.now + context.timing.poll_interval
+        self.start_time = context.now + context.timing.poll_interval_seconds
         return Ballot(self._highest_counter, context.index, context.nonce)
 
     def delay_ballot(self) -> None:
@@ -28,10 +28,10 @@ class Ballots:
 
     def handle_preemption(self, higher_ballot: Ballot) -> None:
         # The rival starts up to one ballot per poll interval while this process waits.
-        margin = math.ceil(self._backoff / self._context.timing.poll_interval) + 1
+        margin = math.ceil(self._backoff / self._context.timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin
         self.delay_ballot()
         self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
 
     def reset_backoff(self) -> None:
-        self._backoff = self._context.timing.retry_delay
+        self._backoff = self._context.timing.retry_delay_seconds

@@ -19,7 +19,7 @@ class RoleRequests:
             self._first_time = self._context.now
         self._last_time = self._context.now
         if not self._is_first_reachable:
-            self._context.detector.probe_predecessors(candidates)
+            self._context.detector.ping_predecessors(candidates)
 
     def should_lead(self, candidates: Iterable[int]) -> bool:
         """A peer leads if it is the first reachable candidate, or if others keep asking it.
@@ -32,9 +32,11 @@ class RoleRequests:
             self._first_time = self._last_time  # these requests say nothing about a predecessor
             return True
         duration = self._last_time - self._first_time
-        if is_needed := self._is_current() and duration >= context.timing.takeover_delay:
+        if is_needed := self._is_current() and duration >= context.timing.takeover_delay_seconds:
             context.count_mark(Mark.BACKUP_LEADS)
         return is_needed
 
     def _is_current(self) -> bool:
-        return self._context.now < self._last_time + 1.5 * self._context.timing.max_retry_delay
+        return (
+            self._context.now < self._last_time + 1.5 * self._context.timing.max_retry_delay_seconds
+        )

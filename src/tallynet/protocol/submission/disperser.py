@@ -67,7 +67,7 @@ class Disperser:
         self._dispersals[voter] = self._batch[voter] = dispersal
         self._expected_voters.discard(voter)
         should_wait = self._expected_voters and is_worth_batching(slices)
-        delay = context.timing.dispersal_delay if should_wait else 0
+        delay = context.timing.dispersal_delay_seconds if should_wait else 0
         self._batch_time = min(self._batch_time, context.now + delay)
         self.check_timeouts()
 
@@ -106,13 +106,20 @@ class Disperser:
             return
         context.detector.adopt_suspicions(request.unreachable)
         # A fragment that may still be in transit to its own holder is not sent again.
-        is_settled = self.has_been_idle(context.timing.pull_delay)
-        for slot, holder in request.placements.items():
-            if slot >= len(holders) or holder not in self._cell.rule.members:
-                raise RemoteProtocolError(f"slot {slot} or holder {holder} is not in the cell")
-            is_redirected = holder != holders[slot]
+        is_settled = self.has_been_idle(context.timing.pull_delay_seconds)
+        for fragment_index, holder in request.placements.items():
+            if fragment_index >= len(holders) or holder not in self._cell.rule.members:
+                raise RemoteProtocolError(
+                    f"fragment_index {fragment_index} or holder {holder} is not in the cell"
+                )
+            is_redirected = holder != holders[fragment_index]
             if is_redirected or is_settled:
-                fragment = Fragment(request.voter, request.vote_id, slot, dispersal.fragments[slot])
+                fragment = Fragment(
+                    request.voter,
+                    request.vote_id,
+                    fragment_index,
+                    dispersal.fragments[fragment_index],
+                )
                 self._queue.append((holder, [fragment]))
                 context.count_mark(
                     Mark.FRAGMENT_REDIRECTED if is_redirected else Mark.FRAGMENT_SENT_AGAIN
@@ -122,8 +129,11 @@ class Disperser:
     def check_timeouts(self) -> None:
         if self._batch and self._context.wait_until(self._batch_time):
             batch, self._batch, self._batch_time = self._batch.items(), {}, math.inf
-            for slot, holder in enumerate(self._cell.holders):
-                fragments = [Fragment(v, d.vote_id, slot, d.fragments[slot]) for v, d in batch]
+            for fragment_index, holder in enumerate(self._cell.holders):
+                fragments = [
+                    Fragment(v, d.vote_id, fragment_index, d.fragments[fragment_index])
+                    for v, d in batch
+                ]
                 self._queue.append((holder, fragments))
         if self._queue:
             self._send_fragments()

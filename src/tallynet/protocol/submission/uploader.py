@@ -14,7 +14,7 @@ from tallynet.protocol.topology.partition import get_uplink_kbps, is_thin
 from tallynet.tally.vector import Vector
 
 # The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
-MAX_UPLOAD_GRACE = 60.0
+MAX_PING_DELAY_SECONDS = 60.0
 
 
 class Uploader:
@@ -46,10 +46,10 @@ class Uploader:
             self._bases.add_base(route, self._height, vote_id, vector)
         context.send_message(delegate, upload)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
-        # the grace doubles with each upload.
+        # the ping delay doubles with each upload.
         seconds = byte_count * 8 / 1000 / get_uplink_kbps(context.member)
-        grace = min(seconds * 2 ** min(self._upload_count, 10), MAX_UPLOAD_GRACE)
-        context.detector.delay_ping(delegate, grace)
+        ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
+        context.detector.delay_ping(delegate, ping_delay_seconds)
         self._upload_count += 1
 
     def handle_dispersal_request(self, request: DispersalRequest) -> None:
@@ -76,5 +76,5 @@ class Uploader:
         if member.index in self._disperser.delegates and (is_needed or is_worth_batching(slices)):
             yield self._disperser.delegates[member.index]
         if is_needed:
-            yield from self._cell.iterate_helpers(member.index)
+            yield from self._cell.iterate_holders(member.index)
         yield member.index

@@ -78,7 +78,7 @@ class Voter:
             self._save_vote(vote)
         if self.admitted_id == vote_id and self._is_synced:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
-        # A vote that was ever saved stays pending even if the slot holds another vector: after an
+        # A vote that was ever saved stays pending even if another vector is admitted: after an
         # abort, it may still be counted.
         is_saved = vote.digest == self._saved.digest or vote_id in self._saved.replaced_ids
         return VoteResult(VoteState.PENDING if is_saved else VoteState.ALREADY_VOTED)
@@ -121,7 +121,9 @@ class Voter:
 
     def _get_retry_delay(self) -> float:
         timing = self._context.timing
-        return timing.max_retry_delay if self._is_answered else 2 * timing.retry_delay
+        return (
+            timing.max_retry_delay_seconds if self._is_answered else 2 * timing.retry_delay_seconds
+        )
 
     def _save_vote(self, vote: Vote) -> None:
         slices = self._codec.encode_slices(vote.vector, self._cell.slice_count)

@@ -45,7 +45,7 @@ class Talliers:
 
     def get_store(self, height: int) -> VoteStore:
         context, history = self._context, self._history
-        self._expiries[height] = context.now + context.timing.demand_lease
+        self._expiries[height] = context.now + context.timing.demand_lease_seconds
         if height not in self._stores:
             self._unload_finished_heights()
             epoch = history.epoch if height == history.height else history.build_epoch(height)

@@ -167,7 +167,7 @@ class TaskGraph:
             yield from self.iterate_executors(task._replace(stage=task.stage - 1), height)
         else:
             if stage.kind is TaskKind.COUNT:
-                yield from self._layout.cells[task.group].iterate_slot_candidates(task.part)
+                yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
             ordinal = task.group * stage.part_count + task.part
             yield from self._layout.iterate_workers(stage.first_worker + ordinal)
 

@@ -150,7 +150,7 @@ class TaskRunner:
     def _demand_job(self, job: _Job, unreachable: PeerSet) -> None:
         context = self._context
         job.demand_start = min(job.demand_start, context.now)
-        job.demand_expiry = context.now + context.timing.demand_lease
+        job.demand_expiry = context.now + context.timing.demand_lease_seconds
         job.unreachable = unreachable
         context.detector.adopt_suspicions(unreachable)
         self._request_inputs(job)
@@ -192,18 +192,20 @@ class TaskRunner:
         context = self._context
         for job in list(self._counting_jobs):
             assert job.task is not None
-            closed_set, slot = self._store.get_closed_set(job.task.group), job.task.part
+            closed_set, fragment_index = self._store.get_closed_set(job.task.group), job.task.part
             if closed_set is None:
                 continue
             if job.missing_votes is None:
                 job.missing_votes = list(closed_set.items())
                 # A vote is admitted before its last fragments arrive, so those get some time.
-                job.demand_start = min(job.demand_start, context.now + context.timing.pull_delay)
-                job.demand_expiry = context.now + context.timing.demand_lease
+                job.demand_start = min(
+                    job.demand_start, context.now + context.timing.pull_delay_seconds
+                )
+                job.demand_expiry = context.now + context.timing.demand_lease_seconds
                 is_demanded = context.now >= job.demand_start
                 context.schedule_check(context.now if is_demanded else job.demand_start)
             while job.missing_votes and (
-                self._store.get_fragment(*job.missing_votes[-1], slot) is not None
+                self._store.get_fragment(*job.missing_votes[-1], fragment_index) is not None
             ):
                 job.missing_votes.pop()
             if not job.missing_votes:
@@ -281,6 +283,8 @@ class TaskRunner:
                 if self._find_waiting_jobs(edge):
                     self._add_input(edge, job.output.select_edge(edge))
             # A request can cross the output in transit, so an early repeat is ignored.
-            elif self._retries.claim_send((peer, edge, job_id), peer, context.timing.ping_timeout):
+            elif self._retries.claim_send(
+                (peer, edge, job_id), peer, context.timing.ping_timeout_seconds
+            ):
                 output, heights = job.output.select_edge(edge), (context.height, self._epoch.height)
                 context.send_message(peer, encode_output(output, edge, heights, self._codec))

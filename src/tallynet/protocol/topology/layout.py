@@ -44,11 +44,11 @@ def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
 @dataclass(frozen=True, eq=False)
 class Cell:
     index: int
-    holders: tuple[int, ...]  # by slot, strong ones first; slot i stores fragment i of each vote
+    holders: tuple[int, ...]  # strong ones first; holder i stores fragment i of each vote
     other_voters: tuple[int, ...]
-    slice_count: int  # the slots below it hold data slices, and the others parity
-    strong_count: int  # the holders of the slots below it are preferred for extra work
-    leader_count: int  # this many of the last strong slots are reserved for leaders
+    slice_count: int  # the holders below this index store data slices, and the others parity
+    strong_count: int  # the holders below this index are preferred for extra work
+    leader_count: int  # this many of the last strong holders are reserved as leaders
     voters: PeerSet  # holders included
     rule: QuorumRule
 
@@ -57,7 +57,7 @@ class Cell:
         """The number of distinct durable fragments at which a vote is admitted: 88 of 96."""
         return count_required_fragments(len(self.holders))
 
-    def iterate_helpers(self, offset: int) -> Iterator[int]:
+    def iterate_holders(self, offset: int) -> Iterator[int]:
         """Yield every holder, alternating at first between strong ones and the others."""
         return self._alternate_holders(
             rotate_items(self.holders[: self.strong_count], offset), offset
@@ -73,10 +73,10 @@ class Cell:
         yield from self._alternate_holders(strong, offset)
         yield from self.other_voters
 
-    def iterate_slot_candidates(self, slot: int) -> Iterator[int]:
-        """Yield the slot's holder, then the others, from a parity holder, which tallies nothing."""
-        yield self.holders[slot]
-        yield from rotate_items(self.holders, slot + self.slice_count)
+    def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
+        """Yield the fragment's holder, then the others, from a parity holder, which has no task."""
+        yield self.holders[fragment_index]
+        yield from rotate_items(self.holders, fragment_index + self.slice_count)
 
     def _alternate_holders(self, strong: Iterator[int], offset: int) -> Iterator[int]:
         others = rotate_items(self.holders[self.strong_count :], offset)
@@ -108,8 +108,8 @@ class LazyCells:
         partition, is_available = self._partition, self._is_available
         voters = partition.list_voters(index)
         is_preferred = is_available & partition.is_preferred_holder
-        peers = _swap_unavailable(voters, partition.strong_slot_count, is_preferred)
-        # A parity slot has no task, so its holder can change slots without a new connection.
+        peers = _swap_unavailable(voters, partition.strong_holder_count, is_preferred)
+        # A parity holder has no task, so it can change its index without a new connection.
         peers = _swap_unavailable(peers, partition.slice_count, is_preferred)
         peers = peers[np.lexsort((~is_preferred[peers], ~is_available[peers]))]
         holder_count = max(partition.minimum_holder_count, int(is_available[voters].sum()))
@@ -122,8 +122,8 @@ class LazyCells:
             holders,
             others,
             partition.slice_count,
-            partition.strong_slot_count,
-            partition.leader_slot_count,
+            partition.strong_holder_count,
+            partition.leader_count,
             rule.members | PeerSet.from_indices(others),
             rule,
         )
@@ -198,23 +198,25 @@ class Layout:
     def iterate_proposers(self, height: int) -> Iterator[int]:
         return self.iterate_workers(height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT)
 
-    def iterate_keepers(self, height: int, cell_index: int, slot: int) -> Iterator[int]:
-        """Yield this layout's holders in the order in which they replace a slot of an old height.
+    def iterate_repairers(self, height: int, cell_index: int, fragment_index: int) -> Iterator[int]:
+        """Yield this layout's holders in the order in which they repair a fragment of `height`.
 
         It is consistent hashing, so the order changes little from one layout to the next.
         """
-        position = mix_integers(height, cell_index, slot)
+        position = mix_integers(height, cell_index, fragment_index)
         return rotate_items(self._ring, bisect.bisect(self._ring, position, key=mix_integers))
 
-    def list_kept_cells(self, peer: int, height: int, old: Partition, depth: int) -> list[int]:
-        """Return the cells of `old` with a slot whose first `depth` keepers include `peer`."""
+    def list_repair_cells(self, peer: int, height: int, old: Partition, depth: int) -> list[int]:
+        """Return the cells of `old` where `peer` is among the first `depth` repairers."""
         ring = np.asarray(self._ring, np.uint64)
         if peer not in ring:
             return []
-        cell_indices, slots = np.indices((old.cell_count, old.cell_holder_count), np.uint64)
-        positions = mix_integers(np.array([height], np.uint64), cell_indices, slots)
-        first_keepers = np.searchsorted(mix_integers(ring), positions, side="right")
-        distances = (np.argmax(ring == peer) - first_keepers) % len(ring)
+        cell_indices, fragment_indices = np.indices(
+            (old.cell_count, old.cell_holder_count), np.uint64
+        )
+        positions = mix_integers(np.array([height], np.uint64), cell_indices, fragment_indices)
+        first_repairers = np.searchsorted(mix_integers(ring), positions, side="right")
+        distances = (np.argmax(ring == peer) - first_repairers) % len(ring)
         return [int(index) for index in np.flatnonzero((distances < depth).any(axis=1))]
 
     # The relay tree is a heap over `ranked`. Whoever broadcasts acts as `ROOT_NODE`.

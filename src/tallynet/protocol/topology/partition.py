@@ -90,10 +90,10 @@ class Partition:
         self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
         self.slice_count = min(self._count_slices(ranks[self._by_rank]), settings.probe_count)
 
-        self.strong_slot_count = compute_share(self.cell_holder_count, STRONG_HOLDER_PERCENT)
-        # The last strong slots of a large cell lead in turn, and neither merge nor relay.
-        self.leader_slot_count = self.strong_slot_count // 12
-        self.worker_count = self.cell_count * (self.strong_slot_count - self.leader_slot_count)
+        self.strong_holder_count = compute_share(self.cell_holder_count, STRONG_HOLDER_PERCENT)
+        # The last strong holders of a large cell lead in turn, and neither merge nor relay.
+        self.leader_count = self.strong_holder_count // 12
+        self.worker_count = self.cell_count * (self.strong_holder_count - self.leader_count)
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
@@ -115,15 +115,17 @@ class Partition:
         return voters
 
     def _interleave_cells(self, holders: Indices) -> Indices:
-        """Order `holders` by slot, with the leaders' slots last.
+        """Order `holders` by fragment index, with the leaders last.
 
         The first peers of this order relay and merge, so every cell gets an equal share of that.
         """
         by_cell = holders[np.argsort(self.cell_indices[holders], kind="stable")]
-        by_slot = by_cell.reshape(self.cell_count, self.cell_holder_count).T
-        stop = self.strong_slot_count
-        start = stop - self.leader_slot_count
-        return np.concatenate([by_slot[:start], by_slot[stop:], by_slot[start:stop]], axis=None)
+        by_position = by_cell.reshape(self.cell_count, self.cell_holder_count).T
+        stop = self.strong_holder_count
+        start = stop - self.leader_count
+        return np.concatenate(
+            [by_position[:start], by_position[stop:], by_position[start:stop]], axis=None
+        )
 
     def _count_slices(self, ascending_ranks: NDArray[np.int64]) -> int:
         """Return half of the holders, or fewer if a vote could not survive the tolerated loss.

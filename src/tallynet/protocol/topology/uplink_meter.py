@@ -1,9 +1,9 @@
 """Measures this peer's uplink, so that a wrong or missing hint is corrected in a later layout.
 
-A sample sends an empty probe and a padded one back to back. Their replies arrive as far apart as
+A sample sends an empty request and a padded one back to back. Their replies arrive as far apart as
 the padding took to send. A peer whose hint is about right takes one sample per
-`measurement_interval`. If several samples in a row disagree with the hint, it reports their median
-with its next vote, and the next decision puts that rate into the registry.
+`measurement_interval_seconds`. If several samples in a row disagree with the hint, it reports
+their median with its next vote, and the next decision puts that rate into the registry.
 See journal/link-rates.md.
 """
 
@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.context import Context
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import Probe, ProbeReply
+from tallynet.protocol.messages import MeasurementReply, MeasurementRequest
 
 PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start does not limit it
 SAMPLE_COUNT = 5
@@ -29,7 +29,7 @@ TOLERANCE_FACTOR = 3.0
 @dataclass
 class _Sample:
     target: int
-    first_probe_id: int
+    first_request_id: int
     send_time: float
     first_reply_time: float | None = None
 
@@ -43,35 +43,43 @@ class UplinkMeter:
         self._rates: list[float] = []  # of consecutive samples that disagree with the registry
         self._is_corrected = False
 
-    def handle_probe(self, sender: int, probe: Probe) -> None:
-        self._context.send_message(sender, ProbeReply(self._context.height, probe.probe_id))
+    def handle_request(self, sender: int, request: MeasurementRequest) -> None:
+        self._context.send_message(
+            sender, MeasurementReply(self._context.height, request.request_id)
+        )
 
-    def handle_reply(self, sender: int, reply: ProbeReply) -> None:
+    def handle_reply(self, sender: int, reply: MeasurementReply) -> None:
         sample, now = self._sample, self._context.now
         if sample is None or sender != sample.target:
             return
-        if reply.probe_id == sample.first_probe_id:
+        if reply.request_id == sample.first_request_id:
             sample.first_reply_time = now
-        elif reply.probe_id == sample.first_probe_id + 1 and sample.first_reply_time is not None:
+        elif (
+            reply.request_id == sample.first_request_id + 1 and sample.first_reply_time is not None
+        ):
             self._add_sample(now - sample.first_reply_time, now - sample.send_time)
 
     def check_timeouts(self, is_link_busy: bool) -> None:
-        """Start a sample if one is due. What is sent after its probes cannot disturb it much."""
+        """Start a sample if one is due. What is sent after its requests cannot disturb it much."""
         context, timing = self._context, self._context.timing
         if self._start_time is None:  # the handshakes of the warm-up come first
-            delay = timing.warm_up_delay * context.random.uniform(2, 4)
-            self._start_time = context.now + (delay if timing.measurement_interval else math.inf)
+            delay = timing.warm_up_delay_seconds * context.random.uniform(2, 4)
+            self._start_time = context.now + (
+                delay if timing.measurement_interval_seconds else math.inf
+            )
         if not context.wait_until(self._start_time) or is_link_busy:
             return
-        self._schedule_sample(timing.demand_lease)  # if this one gets no reply
+        self._schedule_sample(timing.demand_lease_seconds)  # if this one gets no reply
         cell = self._history.epoch.layout.get_cell(context.index)
         assert cell is not None
-        helpers = cell.iterate_helpers(context.random.getrandbits(16))
-        targets = (p for p in helpers if p != context.index and p not in context.detector.suspected)
+        holders = cell.iterate_holders(context.random.getrandbits(16))
+        targets = (p for p in holders if p != context.index and p not in context.detector.suspected)
         if (target := next(targets, None)) is not None:
             self._sample = _Sample(target, context.random.getrandbits(16), context.now)
-            for probe_id, size in enumerate((0, PADDING_BYTES), self._sample.first_probe_id):
-                context.send_message(target, Probe(context.height, probe_id, bytes(size)))
+            for request_id, size in enumerate((0, PADDING_BYTES), self._sample.first_request_id):
+                context.send_message(
+                    target, MeasurementRequest(context.height, request_id, bytes(size))
+                )
 
     def _add_sample(self, gap_seconds: float, total_seconds: float) -> None:
         context, timing, self._sample = self._context, self._context.timing, None
@@ -81,14 +89,18 @@ class UplinkMeter:
         is_slower = _compute_kbps(gap_seconds) * TOLERANCE_FACTOR < registered_kbps
         if not (is_slower or kbps > registered_kbps * TOLERANCE_FACTOR):
             self._rates, self._is_corrected, context.measured_uplink_kbps = [], False, 0
-            self._schedule_sample(timing.measurement_interval)
+            self._schedule_sample(timing.measurement_interval_seconds)
         elif len(self._rates) < SAMPLE_COUNT:
             self._schedule_sample(0)
         else:
             context.count_mark(Mark.UPLINK_CORRECTED)
             context.measured_uplink_kbps = math.ceil(sorted(self._rates)[SAMPLE_COUNT // 2])
             # A first correction is checked again soon, in case it came from noise.
-            delay = timing.measurement_interval if self._is_corrected else timing.demand_lease
+            delay = (
+                timing.measurement_interval_seconds
+                if self._is_corrected
+                else timing.demand_lease_seconds
+            )
             self._rates, self._is_corrected = [], True
             self._schedule_sample(delay)
 

@@ -42,7 +42,7 @@ DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
 MINIMUM_FETCH_SECONDS = 10.0
 _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
 # Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
-_WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease / 2
+_WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
 
 _VOTE_CONFLICTS = {
     VoteState.ROUND_CLOSED: "round {} is final without this vector",

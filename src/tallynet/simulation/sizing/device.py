@@ -21,7 +21,7 @@ from tallynet.simulation.storage import Storage
 from tallynet.tally.vector import Vector
 
 # The link hints are exact and a run is short, so uplink samples and background repair are off.
-TIMING = Timing(measurement_interval=0, repair_interval=inf)
+TIMING = Timing(measurement_interval_seconds=0, repair_interval_seconds=inf)
 
 
 @dataclass(frozen=True)
