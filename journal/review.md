@@ -2,7 +2,7 @@
 
 A model that had written none of the code read the protocol against the documents, after 12,000
 clean simulator seeds and a clean fault matrix. It found no wrong result, and seven other bugs, each
-reproduced. `tests/simulation/test_review_findings.py` has a test for each.
+reproduced. `tests/simulation/` has a test for each.
 
 | | bug | why the tests missed it | fix |
 | --- | --- | --- | --- |

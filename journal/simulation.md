@@ -50,7 +50,7 @@ own order of seeds (commit a82d145).
 
 ## Bugs found
 
-No seed produced two decisions or a wrong tally. Each test in `tests/simulation/test_regressions.py`
+No seed produced two decisions or a wrong tally. Each bug's test in `tests/simulation/`
 was run with its fix disabled, and failed.
 
 | | seeds | bug | fix |

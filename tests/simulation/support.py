@@ -9,6 +9,7 @@ from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
 
 PROBE_COUNT = 12
+FIXED_RATES = Timing(measurement_interval_seconds=0)  # no peer corrects its link hint
 TIMEOUT_SECONDS = 90  # virtual
 
 

@@ -13,7 +13,7 @@ from tests.simulation.seeded_bugs import SEEDED_BUGS, apply_patches
 
 QUICK_SEEDS = range(200)
 # Append each seed that fails. A change to the protocol or to the generator changes a seed's run, so
-# each bug also has a directed test in test_regressions.py.
+# each bug also has a directed test in this directory.
 FAILED_SEEDS = [
     266,
     290,

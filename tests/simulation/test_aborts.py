@@ -1,0 +1,121 @@
+"""When an attempt is aborted, and which votes the next attempt keeps."""
+
+import itertools
+
+import pytest
+
+from tallynet.protocol import messages
+from tallynet.protocol.admission.cell_log import get_vote_id
+from tallynet.protocol.timing import Timing
+from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    PROBE_COUNT,
+    admit_votes,
+    get_status,
+    join_peers,
+    list_abort_reasons,
+    list_running_peers,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+
+def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
+    simulation = start_network(10, holders_per_cell=5)
+    sleeper_cell, blocked_cell = simulation.chain.epoch.layout.cells
+    sleeper = sleeper_cell.holders[0]
+    admit_votes(simulation, [sleeper])
+    simulation.stop_peers([sleeper, *blocked_cell.holders[:3]])
+
+    final_round = run_round(simulation, list_running_peers(simulation))
+
+    assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
+    assert sleeper in final_round.counted
+
+
+@pytest.mark.parametrize("peer_count", [1, 2, 3, 5, 24])
+@pytest.mark.parametrize("crash_delay", [0.005, 0.06, 0.12, 0.2, 0.3, 0.45])
+def test_restart_of_all_peers_causes_no_abort(peer_count, crash_delay):
+    simulation = start_network(peer_count, holders_per_cell=8)
+    peers = range(peer_count)
+    submit_votes(simulation, peers)
+    simulation.scheduler.advance_time(crash_delay)
+    simulation.stop_peers(peers)
+    start_peers(simulation, peers)
+
+    assert len(run_round(simulation, peers).counted) == peer_count
+    assert list_abort_reasons(simulation) == []
+
+
+def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
+    simulation = start_network(6, Timing(membership_delay_seconds=1))
+    client, first_vector = simulation.clients[0], [1] * PROBE_COUNT
+    client.set_vector(1, first_vector)
+    admit_votes(simulation, [0])
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    client.submit_other_vote(1, timeout=0)
+    simulation.scheduler.advance_time(5)
+    client.set_vector(1, first_vector)
+    admit_votes(simulation, [0])
+
+    join_peers(simulation, 1)
+    final_round = run_round(simulation, range(7))
+
+    assert final_round.decision.attempt == 2
+    assert final_round.counted[0] == get_vote_id(hash_integers(first_vector))
+
+
+def test_attempt_is_aborted_if_no_reachable_peer_has_a_closed_set():
+    simulation = start_network(5, holders_per_cell=1)
+    lost_peer = (get_status(simulation, 0).proposer + 1) % 5
+    cell_index = get_status(simulation, lost_peer).cell
+    simulation.network.lost_types = {messages.TaskResult}
+    admit_votes(simulation, [lost_peer])
+    simulation.scheduler.advance_time(1)
+    simulation.stop_peers([lost_peer])
+    simulation.network.lost_types = set()
+
+    run_round(simulation, list_running_peers(simulation))
+
+    expected_reason = f"no reachable peer has the closed set of cell {cell_index}"
+    assert list_abort_reasons(simulation) == [expected_reason]
+
+
+def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
+    simulation = start_network(5)
+    process, report_times = simulation.nodes[0].process, []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: report_times.extend(
+            simulation.scheduler.now for item in frame if isinstance(item, messages.VoteLost)
+        )
+    )
+    restorer = process.peer._talliers.get_tallier(simulation.chain.epoch.height).restorer
+    for _ in range(40):
+        restorer.rebuild_vote(1, bytes(8))  # no holder has such a vote
+        process.request_flush()
+        simulation.scheduler.advance_time(1)
+
+    assert len(report_times) > 5
+    assert (
+        max(b - a for a, b in itertools.pairwise(report_times)) < Timing().abort_timeout_seconds / 2
+    )
+
+
+def test_vote_is_carried_over_if_its_holders_return_before_the_close():
+    members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
+    cell = simulation.chain.epoch.layout.cells[0]
+    sleeper, absent_holders = cell.other_voters[0], cell.holders[:6]
+    admit_votes(simulation, [sleeper])
+    simulation.stop_peers([sleeper, *absent_holders])
+    submit_votes(simulation, list_running_peers(simulation)[:3])
+    simulation.scheduler.advance_time(120)
+    assert len(list_abort_reasons(simulation)) == 1
+    start_peers(simulation, absent_holders)
+
+    assert sleeper in run_round(simulation, list_running_peers(simulation)).counted

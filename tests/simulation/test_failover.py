@@ -1,0 +1,173 @@
+"""Failure detection, and the replacement of a peer that has a role in the open round."""
+
+import itertools
+import math
+
+import pytest
+from msgspec import structs
+
+from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol import messages
+from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
+from tallynet.protocol.interface import Table
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.timing import Timing
+from tallynet.protocol.topology import layout
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    count_sent_messages,
+    get_status,
+    list_running_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+
+def isolate_peer(simulation, peer, reachable_peers):
+    others = PeerSet.from_indices(set(simulation.nodes) - {peer, *reachable_peers})
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([peer]), others))
+
+
+@pytest.mark.parametrize("stopped_count", [0, 6])
+def test_idle_peers_only_compare_heights(stopped_count):
+    simulation = start_network(20, holders_per_cell=10)
+    run_round(simulation, range(20))
+    read_tally(simulation, 0, 1)
+    simulation.stop_peers(range(20 - stopped_count, 20))
+    simulation.scheduler.advance_time(120)
+
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(10 * Timing().gossip_interval_seconds)
+
+    assert counts.keys() == {messages.Ping, messages.Pong}
+    assert counts[messages.Ping] <= 10 * 20
+
+
+def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
+    members = [build_member(index, 1_000 if index % 5 else 256) for index in range(60)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=12)
+    run_round(simulation, range(60))
+    old_epoch, status = simulation.chain.epoch, get_status(simulation, 0)
+    lost_peers = {status.cell_leader, status.proposer}
+    simulation.stop_peers(list(lost_peers))
+    voters = list_running_peers(simulation)
+    run_round(simulation, voters)
+
+    epoch = simulation.chain.epoch
+    assert epoch.partition_height == old_epoch.partition_height
+    assert lost_peers.isdisjoint(holder for cell in epoch.layout.cells for holder in cell.holders)
+    assert next(epoch.layout.iterate_proposers(epoch.height)) not in lost_peers
+    assert sorted(run_round(simulation, voters).counted) == voters
+    start_peers(simulation, list(lost_peers))
+    assert sorted(run_round(simulation, range(60)).counted) == list(range(60))
+    for round_number in (1, 3):
+        read_tally(simulation, status.proposer, round_number)
+
+
+def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
+    simulation = start_network(3)
+    leader = get_status(simulation, 0).cell_leader
+    rival, holder = (peer for peer in range(3) if peer != leader)
+    prepare = Prepare(Ballot(100, rival, 0), (NO_BALLOT, 0))
+    simulation.nodes[holder].process.receive_frame(rival, [messages.CellRequest(2, prepare)])
+
+    assert len(run_round(simulation, range(3)).counted) == 3
+
+
+def test_holder_that_missed_the_close_keeps_the_closed_set():
+    simulation = start_network(5)
+    simulation.network.lost_types = {messages.CellClosed}
+    run_round(simulation, range(5))
+    simulation.scheduler.advance_time(1)
+
+    assert all(node.storage.read_rows(Table.CLOSED_SET, 2) for node in simulation.nodes.values())
+
+
+def test_cell_leaders_that_suspect_all_voters_do_not_shrink_the_next_layout():
+    simulation = start_network(12, holders_per_cell=3)
+    cells = simulation.chain.epoch.layout.cells
+
+    def report_all_unreachable(process, destination, frame):
+        for position, message in enumerate(frame):
+            if isinstance(message, messages.CellReport) and message.coverage is not None:
+                voters = cells[message.cell_index].voters
+                frame[position] = structs.replace(message, unreachable=voters)
+
+    simulation.hooks.on_send.insert(0, report_all_unreachable)
+
+    reachable = run_round(simulation, range(12)).decision.reachable
+    assert len(reachable) >= simulation.chain.compute_quorum(height=2)
+
+
+def test_holder_that_missed_the_close_fetches_the_closed_set():
+    simulation = start_network(5)
+    simulation.stop_peers([0])
+    height = run_round(simulation, range(1, 5)).decision.height
+    start_peers(simulation, [0])
+    simulation.scheduler.advance_time(30)
+    assert simulation.nodes[0].storage.read_rows(Table.CLOSED_SET, height)
+
+
+def test_peer_never_suspects_itself():
+    simulation = start_network(10, quorum_percent=100, holders_per_cell=4, relay_fanout=2)
+    for process in simulation.list_processes():
+        process.report_failure(process.index)
+
+    assert len(run_round(simulation, range(10)).counted) == 10
+    assert not any(p.peer.marks[Mark.PEER_SUSPECTED] for p in simulation.list_processes())
+
+
+@pytest.mark.parametrize(("peer", "bridge"), list(itertools.permutations(range(5), 2)))
+def test_peer_that_reaches_one_other_peer_does_not_stall_the_round(peer, bridge):
+    simulation = start_network(5)
+    isolate_peer(simulation, peer, [bridge])
+    submit_votes(simulation, range(5))
+    counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
+    assert set(range(5)) - {peer, bridge} <= counted.keys()
+
+
+@pytest.mark.parametrize("peer_count", [20, 40])
+def test_leader_that_reaches_only_its_backup_is_replaced(peer_count):
+    simulation = start_network(peer_count)
+    epoch = simulation.chain.epoch
+    leader, backup, *_ = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    isolate_peer(simulation, leader, [backup])
+    submit_votes(simulation, range(peer_count))
+    counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
+    assert set(range(peer_count)) - {leader, backup} <= counted.keys()
+
+
+@pytest.mark.parametrize(("peer_count", "stalled_count"), [(5, 1), (24, 3)])
+def test_fsync_that_never_returns_does_not_stall_the_round(peer_count, stalled_count):
+    simulation = start_network(peer_count)
+    for peer in range(stalled_count):
+        simulation.nodes[peer].disk_stall_end_time = math.inf
+    voters = range(stalled_count, peer_count)
+    assert sorted(run_round(simulation, voters).counted) == list(voters)
+
+
+def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
+    monkeypatch.setattr(layout, "FALLBACK_CANDIDATE_COUNT", 4)
+    simulation = start_network(60, holders_per_cell=10)
+    voter, destinations = simulation.chain.epoch.layout.ranked[-1], set()
+    simulation.cut_off_peers([voter])
+    simulation.hooks.on_send.append(
+        lambda process, destination, _: process.index == voter and destinations.add(destination)
+    )
+    submit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(120)
+
+    assert 10 < len(destinations) < 35  # its cell, 6 proposers, and one gossip peer every 10 s
+
+
+def test_message_whose_destination_keeps_changing_waits_for_its_timer():
+    retries = Retries(start_network(1).nodes[0].process.peer._context)
+    sent_count = sum(retries.claim_send("key", peer) for peer in range(100))
+    assert sent_count == 1 + MAX_REDIRECTION_COUNT

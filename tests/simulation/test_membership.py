@@ -1,0 +1,86 @@
+"""Removals and registry changes while peers fail."""
+
+from msgspec import structs
+
+from tallynet.protocol import messages
+from tallynet.protocol.chain.decision import Abort, Decision, Proposal
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.serialization import encode_value
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    join_peers,
+    run_round,
+    start_network,
+)
+
+
+def test_removal_that_leaves_no_reachable_quorum_is_refused():
+    simulation = start_network(5)
+    simulation.stop_peers([3, 4])
+    simulation.request_removal(simulation.nodes[0].process, [1, 2])
+    run_round(simulation, [0, 1, 2])
+
+    assert simulation.count_marks()[Mark.REMOVAL_REFUSED]
+    assert len(simulation.registered) == 5
+
+
+def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
+    simulation = start_network(7)
+    for peer in range(3):
+        simulation.wipe_peer(peer)
+    simulation.network.lost_types = {messages.FreshnessReply}
+    simulation.start_peers(range(3))
+    simulation.request_removal(simulation.nodes[6].process, [3, 4])
+    simulation.scheduler.advance_time(60)
+    simulation.network.lost_types = set()
+    simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS)
+
+    run_round(simulation, list(simulation.registered))
+    simulation.wait_until(lambda: len(simulation.registered) == 5, TIMEOUT_SECONDS, "the removal")
+
+
+def test_removal_waits_until_the_remaining_peers_have_all_labels():
+    simulation = start_network(3)
+    for _ in range(3):
+        run_round(simulation, range(3))
+    simulation.network.lost_types = {messages.LabelsReply}
+    join_peers(simulation, 2)
+    simulation.request_removal(simulation.nodes[3].process, range(3))
+    simulation.scheduler.advance_time(60)
+    assert len(simulation.registered) == 5
+
+    simulation.network.lost_types = set()
+    simulation.wait_until(lambda: len(simulation.registered) == 2, TIMEOUT_SECONDS, "the removal")
+    simulation.clients[4].read_round(1)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+
+def test_refused_removal_takes_effect_once_a_partition_has_healed():
+    simulation = start_network(10)
+    cut = simulation.cut_off_peers([0, 1, 2, 3])
+    simulation.request_removal(simulation.nodes[9].process, [8])
+    simulation.scheduler.advance_time(60)
+    assert 8 in simulation.registered
+
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(60)
+    assert 8 not in simulation.registered
+
+
+def test_refused_removal_does_not_hold_up_that_of_an_unregistered_peer():
+    simulation = start_network(3)
+    simulation.request_removal(simulation.nodes[0].process, [0, 1, 2, 3])
+    simulation.scheduler.advance_time(30)
+
+    registry = simulation.chain.epoch.registry
+    assert (registry.removed, list(registry.members)) == ({3}, [0, 1, 2])
+
+
+def test_uplink_of_an_unregistered_peer_is_never_decided():
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    decision = Decision(*epoch.position, Abort(""), epoch.registry.indices)
+    acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
+    for peer, is_valid in ((4, True), (5, False)):
+        proposal = Proposal(structs.replace(decision, uplinks={peer: 1_000}))
+        assert acceptor.verify_entry(encode_value(proposal)) is is_valid

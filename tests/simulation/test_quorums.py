@@ -1,0 +1,131 @@
+"""A round becomes final exactly when a quorum has voted and is reachable."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol import messages
+from tallynet.protocol.closing.supervisor import Supervisor
+from tallynet.protocol.messages import FragmentsRequest, TaskRequest, TaskResult
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    get_status,
+    list_abort_reasons,
+    list_running_peers,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+KNOWN_EXCESS = pytest.mark.xfail(
+    strict=True, reason="1,495 requests after the heal; see journal/failure-detection.md"
+)
+
+
+@pytest.mark.parametrize("peer_count", [5, 10, 50])
+def test_side_of_exactly_60_percent_makes_rounds_final(peer_count):
+    simulation = start_network(peer_count, holders_per_cell=8)
+    majority, minority = range(peer_count * 6 // 10), range(peer_count * 6 // 10, peer_count)
+    simulation.cut_off_peers(minority)
+    submit_votes(simulation, minority)
+
+    for _ in range(2):
+        assert sorted(run_round(simulation, majority).counted) == list(majority)
+    assert {get_status(simulation, peer).last_final_round for peer in minority} == {0}
+
+
+@pytest.mark.parametrize("peer_count", [10, 50])
+def test_side_one_peer_short_of_60_percent_decides_nothing(peer_count):
+    simulation = start_network(peer_count, holders_per_cell=8)
+    cut = simulation.cut_off_peers(range(peer_count * 6 // 10 - 1))
+    submit_votes(simulation, range(peer_count))
+    simulation.scheduler.advance_time(120)
+    assert len(simulation.chain.decisions) == 1
+
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+
+def test_round_waits_for_the_minimum_of_each_cohort():
+    members = [build_member(index, cohort="en" if index < 8 else "es") for index in range(10)]
+    simulation = start_network(members, cohort_minimum_percent=50)
+    admit_votes(simulation, range(8))
+    simulation.scheduler.advance_time(120)
+    assert get_status(simulation, 0).progress.reason == "cohort 'es' has 0 votes; its minimum is 1"
+
+    assert sorted(run_round(simulation, [8]).counted) == list(range(9))
+
+
+def test_outbound_only_peers_count_for_the_quorum_after_their_relays_are_lost():
+    members = [build_member(index, accepts_inbound=index < 20) for index in range(30)]
+    simulation = start_network(members, relay_fanout=2)
+    inner_peers = simulation.chain.epoch.layout.ranked[2:14]  # the parents of all 10 among them
+    simulation.stop_peers(inner_peers)
+
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 18
+
+
+def test_tally_is_recomputed_if_a_poll_refutes_the_reports_of_a_minority(monkeypatch):
+    simulation = start_network(10)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    proposer = next(layout.iterate_proposers(height))
+    victim = next(peer for peer in layout.cells[0].holders if peer != proposer)  # counts a slice
+    simulation.network.lost_types.add(messages.TaskResult)
+    admit_votes(simulation, range(10))
+    simulation.stop_peers([victim])
+    suspected = PeerSet.from_indices(layout.ranked[-5:])
+    monkeypatch.setattr(Supervisor, "unreachable", suspected | PeerSet.from_indices([victim]))
+    simulation.scheduler.advance_time(30)
+    simulation.network.lost_types.clear()
+
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 10
+    assert list_abort_reasons(simulation) == []
+
+
+@pytest.mark.parametrize("peer_count", [2, 5, 20])
+@pytest.mark.parametrize("voter_count", [0, 1])
+def test_every_disk_can_be_replaced_in_turn_without_a_round(peer_count, voter_count):
+    simulation = start_network(peer_count)
+    run_round(simulation, range(peer_count))
+    admit_votes(simulation, range(voter_count))
+    for peer in range(peer_count):
+        simulation.wipe_peer(peer)
+        start_peers(simulation, [peer])
+        simulation.scheduler.advance_time(2)  # for the fsync of what it has fetched
+
+    assert len(run_round(simulation, range(peer_count)).counted) == peer_count
+
+
+def test_round_with_its_votes_but_too_few_acceptors_says_so():
+    simulation = start_network(10)
+    admit_votes(simulation, range(6))
+    simulation.stop_peers(range(5))
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 9).progress.reason == "5 peers are reachable; a decision needs 6"
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=KNOWN_EXCESS), 2])
+def test_sides_without_a_quorum_ask_for_no_substitute(seed):
+    simulation = start_network(96, FIXED_RATES, seed, holders_per_cell=24)
+    simulation.network.lost_types.add(TaskResult)
+    admit_votes(simulation, range(96))
+    cut = Cut(PeerSet.from_indices(range(0, 96, 2)), PeerSet.from_indices(range(1, 96, 2)))
+    simulation.network.cuts.append(cut)
+    simulation.network.lost_types.clear()
+    simulation.scheduler.advance_time(20)  # the proposers have learned of the cut
+    requests = []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: requests.extend(m for m in frame if isinstance(m, TaskRequest))
+    )
+    simulation.scheduler.advance_time(40)
+    assert {request.is_substitute_allowed for request in requests} == {False}
+
+    message_counts = count_sent_messages(simulation)
+    simulation.network.remove_cut(cut)
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 96
+    assert message_counts[FragmentsRequest] <= 48 * 24  # one rebuild of each vote of one side

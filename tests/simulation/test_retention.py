@@ -1,0 +1,152 @@
+"""Tallies and labels of final rounds stay readable, with bounded memory."""
+
+import itertools
+
+import pytest
+
+from tallynet.protocol.interface import Table, VoteState
+from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.tallying.talliers import MAX_FINISHED_HEIGHT_COUNT
+from tallynet.protocol.timing import Timing
+from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
+from tallynet.tally.vector import parse_vector
+from tests.simulation.support import (
+    FIXED_RATES,
+    PROBE_COUNT,
+    admit_votes,
+    get_status,
+    join_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+REPAIR_SECONDS = Timing().repair_delay_seconds + 10 * Timing().repair_interval_seconds
+
+
+def test_peer_that_missed_500_rounds_catches_up_and_serves_them():
+    simulation = start_network(3)
+    simulation.stop_peers([2])
+    for _ in range(500):
+        run_round(simulation, [0, 1])
+
+    start_peers(simulation, [2])
+
+    assert len(simulation.nodes[2].storage.tables[Table.LABELS]) <= 3
+    for round_number in (1, 250, 499, 500):
+        simulation.clients[2].read_round(round_number)
+    read_tally(simulation, 2, 401)
+    assert 2 in run_round(simulation, [0, 1, 2]).counted
+
+
+@pytest.mark.parametrize(("peer_count", "holders_per_cell"), [(20, 10), (40, 96)])
+def test_repair_keeps_a_tally_readable_while_its_holders_are_replaced(peer_count, holders_per_cell):
+    simulation = start_network(peer_count, holders_per_cell=holders_per_cell)
+    run_round(simulation, range(peer_count))
+    lost_count = peer_count * 3 // 10
+    for start in range(0, 3 * lost_count, lost_count):
+        lost_peers = range(start, start + lost_count)
+        simulation.stop_peers(lost_peers)
+        simulation.request_removal(simulation.nodes[peer_count - 1].process, lost_peers)
+        join_peers(simulation, lost_count)
+        simulation.scheduler.advance_time(REPAIR_SECONDS)
+
+    assert list(simulation.registered) == list(range(3 * lost_count, 3 * lost_count + peer_count))
+    read_tally(simulation, max(simulation.registered), 1)
+
+
+def test_repair_keeps_a_tally_readable_while_every_disk_is_lost_in_turn():
+    simulation = start_network(20, holders_per_cell=20)
+    run_round(simulation, range(20))
+    for lost_peers in (range(6), range(6, 12), range(12, 18), range(18, 20)):
+        for peer in lost_peers:
+            simulation.wipe_peer(peer)
+        start_peers(simulation, lost_peers)
+        run_round(simulation, range(20))
+        simulation.scheduler.advance_time(REPAIR_SECONDS)
+
+    read_tally(simulation, 0, 1)
+
+
+def test_status_names_the_first_round_whose_labels_are_missing():
+    simulation = start_network(5)
+    for _ in range(12):
+        run_round(simulation, range(5))
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    assert 1 <= get_status(simulation, 0).first_missing_round < 12
+
+    simulation.scheduler.advance_time(20)
+    assert get_status(simulation, 0).first_missing_round is None
+
+
+def test_tally_survives_the_fastest_peers_when_half_are_outbound_only():
+    members = [build_member(i, 20_000 if i < 12 else 2_000, "", i < 20) for i in range(40)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(40))
+    simulation.stop_peers(range(12))
+    read_tally(simulation, 15, 1)
+
+
+def test_tally_survives_the_fastest_peers_when_thin_ones_were_absent():
+    uplinks = [20_000] * 12 + [2_000] * 8 + [256] * 20
+    simulation = start_network(
+        list(itertools.starmap(build_member, enumerate(uplinks))), FIXED_RATES
+    )
+    simulation.stop_peers(range(28, 40))
+    run_round(simulation, range(28))
+    run_round(simulation, range(28))
+    start_peers(simulation, range(28, 40))
+    simulation.stop_peers(range(12))
+    read_tally(simulation, 15, 2)
+
+
+def test_overlapping_reads_are_not_taken_for_retransmissions():
+    simulation = start_network(10)
+    run_round(simulation, range(10))
+    for stop in range(PROBE_COUNT, PROBE_COUNT - 5, -1):
+        simulation.clients[0].read_tally(1, range(stop))
+        simulation.wait_for_answers(Timing().retry_delay_seconds)
+
+
+def test_counted_vote_is_acknowledged_again_after_the_retention():
+    simulation = start_network(5, retained_round_count=2)
+    simulation.clients[0].set_vector(1, [0] * PROBE_COUNT)
+    admit_votes(simulation, [0])
+    simulation.scheduler.advance_time(0.1)
+    simulation.stop_peers([0])
+    for _ in range(4):
+        run_round(simulation, range(1, 5))
+    start_peers(simulation, [0])
+
+    vector = parse_vector(bytes(4 * PROBE_COUNT), PROBE_COUNT, 5)
+    process, vote = simulation.nodes[0].process, Vote(vector, hash_integers([0] * PROBE_COUNT))
+    result = process.peer.submit_vote(1, vote, process.clock.read_time())
+    assert result.state is VoteState.ACKNOWLEDGED
+
+
+def test_holder_fetches_the_fragments_that_it_missed_within_minutes():
+    simulation = start_network(20, FIXED_RATES)
+    for _ in range(5):
+        run_round(simulation, range(20))
+    simulation.stop_peers(range(6))
+    height = run_round(simulation, range(6, 20)).decision.height
+    start_peers(simulation, range(6))
+    simulation.scheduler.advance_time(150)
+
+    assert all(
+        simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height) for peer in range(6)
+    )
+
+
+def test_reading_many_tallies_keeps_few_in_memory():
+    simulation = start_network(5)
+    for _ in range(8):
+        run_round(simulation, range(5))
+    for round_number in [*range(1, 9), 1]:
+        read_tally(simulation, 0, round_number)
+
+    loaded_heights = simulation.nodes[0].process.peer._talliers._stores
+    assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt

@@ -1,0 +1,77 @@
+"""Proposals, promises and votes that a peer must refuse or tell apart."""
+
+import pytest
+
+from tallynet.consensus.messages import Accept, Ballot, Log, Reply
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol import messages
+from tallynet.protocol.admission.cell_log import get_vote_id
+from tallynet.protocol.chain.decision import Abort, Decision, Final, Proposal
+from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages import RelayReply
+from tallynet.protocol.serialization import RemoteProtocolError, encode_value
+from tallynet.simulation.reference import hash_integers
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.vector import parse_vector
+from tests.simulation.support import (
+    PROBE_COUNT,
+    run_round,
+    start_network,
+)
+
+
+def test_acceptor_refuses_a_final_below_the_quorum():
+    simulation = start_network(5)
+    epoch, node = simulation.chain.epoch, simulation.nodes[0]
+    labels = parse_vector(bytes(4 * PROBE_COUNT), PROBE_COUNT, 5)
+    encoded_labels = VectorCodec(PROBE_COUNT, 5, None).encode_labels(labels)
+
+    def propose_final(participant_count, ballot_counter):
+        participants = PeerSet.from_indices(range(participant_count))
+        final = Final(participants, hash_integers(labels.tolist()), b"", (0,))
+        decision = Decision(2, epoch.previous_hash, 1, 1, final, epoch.registry.indices)
+        entry = encode_value(Proposal(decision, encoded_labels))
+        accept = Accept(Ballot(ballot_counter, 1, 0), 0, (entry,))
+        node.process.receive_frame(
+            1, [messages.RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)]
+        )
+        simulation.scheduler.advance_time(1)
+        return simulation.ledger.heights[2].decision_acceptors[decision.compute_hash()]
+
+    assert propose_final(participant_count=2, ballot_counter=100) == set()
+    assert simulation.count_marks()[Mark.PROPOSAL_REFUSED] == 1
+    assert propose_final(participant_count=3, ballot_counter=101) == {0}
+
+
+def test_undecodable_slice_counts_as_abstentions():
+    simulation = start_network(5)
+    abstentions = [-1] * PROBE_COUNT
+    simulation.clients[0].set_vector(1, abstentions)
+    fragment = messages.Fragment(0, get_vote_id(hash_integers(abstentions)), 0, b"\xff" * 200)
+    holder = simulation.chain.epoch.layout.cells[0].holders[0]
+    simulation.nodes[holder].process.receive_frame(0, [messages.StoreFragments(2, [fragment])])
+
+    assert len(run_round(simulation, range(5)).counted) == 5
+    assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
+
+
+def test_proposals_that_differ_only_in_the_order_of_uplinks_are_told_apart():
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
+    for uplinks in ({1: 500, 2: 600}, {2: 600, 1: 500}):
+        decision = Decision(*epoch.position, Abort(""), epoch.registry.indices, uplinks=uplinks)
+        assert acceptor.verify_entry(encode_value(Proposal(decision)))
+        assert acceptor.find_proposal(decision.compute_hash()) is not None
+
+
+@pytest.mark.parametrize("entries", [(), (b"",), (b"a", b"b")])
+def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
+    simulation = start_network(5)
+    epoch = simulation.chain.epoch
+    process = simulation.nodes[next(epoch.layout.iterate_proposers(epoch.height))].process
+    ballot = process.peer._attempt.fleet_acceptor.state.promised
+    reply = Reply(ballot, newer_log=Log(ballot, entries))
+    message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True)
+    with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
+        process.peer.handle_message(0, message, process.clock.read_time())
