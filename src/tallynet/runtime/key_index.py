@@ -1,29 +1,68 @@
 """An in-memory record of the stored keys, which distinguishes a lost row from an unwritten one."""
 
 from array import array
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
 
+class IntervalSet:
+    """A set of integers that takes 16 bytes for each run of consecutive ones."""
+
+    def __init__(self) -> None:
+        self._bounds = array("q")  # the start and the exclusive stop of each run, ascending
+
+    def __contains__(self, number: int) -> bool:
+        return bisect_right(self._bounds, number) % 2 == 1
+
+    def add_number(self, number: int) -> None:
+        """Add a number that is not in the set."""
+        for bound in (number, number + 1):
+            index = bisect_left(self._bounds, bound)
+            if index < len(self._bounds) and self._bounds[index] == bound:
+                del self._bounds[index]  # merges `number` with the adjacent run
+            else:
+                self._bounds.insert(index, bound)
+
+    def remove_below(self, limit: int) -> int:
+        """Remove the numbers below `limit`, and return their count."""
+        index = bisect_right(self._bounds, limit)
+        split_bound = array("q", [limit] if limit in self else [])
+        removed_bounds = self._bounds[:index] + split_bound
+        self._bounds[:index] = split_bound
+        return sum(removed_bounds[1::2]) - sum(removed_bounds[::2])
+
+
 class KeyIndex:
-    """A set of (table, number, name) that stores the 64-bit hash of each name."""
+    """A set of (table, number, name).
+
+    The tables that are never truncated have empty names and mostly consecutive numbers, so their
+    keys take no memory per round. Of any other name, the index stores the 64-bit hash.
+    """
 
     def __init__(self) -> None:
         self.key_count = 0
-        self._tables: defaultdict[int, dict[int, array[int]]] = defaultdict(dict)
+        self._unnamed: defaultdict[int, IntervalSet] = defaultdict(IntervalSet)
+        self._name_hashes: defaultdict[int, dict[int, array[int]]] = defaultdict(dict)
 
     def has_key(self, table: int, number: int, name: bytes) -> bool:
-        return hash(name) in self._tables[table].get(number, ())
+        if not name:
+            return number in self._unnamed[table]
+        return hash(name) in self._name_hashes[table].get(number, ())
 
     def count_names(self, table: int, number: int) -> int:
-        return len(self._tables[table].get(number, ()))
+        return len(self._name_hashes[table].get(number, ())) + (number in self._unnamed[table])
 
     def add_key(self, table: int, number: int, name: bytes) -> None:
         """Add a key that is not in the index."""
-        self._tables[table].setdefault(number, array("q")).append(hash(name))
+        if name:
+            self._name_hashes[table].setdefault(number, array("q")).append(hash(name))
+        else:
+            self._unnamed[table].add_number(number)
         self.key_count += 1
 
     def truncate_table(self, table: int, limit: int) -> None:
         """Remove the keys of `table` whose number is below `limit`."""
-        names_by_number = self._tables[table]
-        for number in [number for number in names_by_number if number < limit]:
-            self.key_count -= len(names_by_number.pop(number))
+        self.key_count -= self._unnamed[table].remove_below(limit)
+        hashes_by_number = self._name_hashes[table]
+        for number in [number for number in hashes_by_number if number < limit]:
+            self.key_count -= len(hashes_by_number.pop(number))

@@ -1,9 +1,10 @@
 """The chain of decisions, and what it implies for each height."""
 
 import bisect
+from array import array
 from dataclasses import dataclass
 
-from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Decision, Final, Position
+from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
 from tallynet.protocol.disk import Disk
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.interface import Key, Table
@@ -33,15 +34,16 @@ class Epoch:
 
 
 class History:
-    """Keeps one integer per round in memory, and reads old decisions from the disk."""
+    """Reads old decisions from the disk. Only an abort or a rebalance adds an integer in memory."""
 
     def __init__(self, genesis: Genesis, disk: Disk) -> None:
         self.height = BOOTSTRAP_HEIGHT
+        self.last_final_round = 0
         self._genesis = genesis
         self._disk = disk
-        self._final_heights = [BOOTSTRAP_HEIGHT]  # by round; the bootstrap stands in for round 0
-        self._partition_heights = [BOOTSTRAP_HEIGHT]  # the first of each partition
-        self._membership_heights: list[int] = []  # of the decisions that change the registry
+        self._aborted_rounds = array("q")  # the round of each abort
+        self._partition_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each partition
+        self._membership_heights = array("q")  # of the decisions that change the registry
         self._registry = build_registry(genesis.members)
         self._applied_count = 0  # of those changes, in `_registry`
         while (decision := self.read_decision(self.height)) is not None:
@@ -49,18 +51,13 @@ class History:
         self.epoch = self.build_epoch(self.height)
 
     @property
-    def last_final_round(self) -> int:
-        return len(self._final_heights) - 1
-
-    @property
     def first_retained_round(self) -> int:
         return max(1, self.last_final_round - self._genesis.settings.retained_round_count + 1)
 
     def list_heights(self, round_number: int) -> range:
         """Return the heights of the attempts of a round that is final or current."""
-        is_final = round_number <= self.last_final_round
-        last_height = self._final_heights[round_number] if is_final else self.height
-        return range(self._final_heights[round_number - 1] + 1, last_height + 1)
+        last_height = self._compute_last_height(round_number)
+        return range(self._compute_last_height(round_number - 1) + 1, last_height + 1)
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -72,7 +69,7 @@ class History:
         return decision
 
     def get_final(self, round_number: int) -> tuple[Decision, Final]:
-        decision = self.get_decision(self._final_heights[round_number])
+        decision = self.get_decision(self._compute_last_height(round_number))
         assert isinstance(decision.outcome, Final)
         return decision, decision.outcome
 
@@ -98,9 +95,15 @@ class History:
         graph = build_task_graph(settings, layout)
         return Epoch(*position, registry, layout, graph, partition_height)
 
+    def _compute_last_height(self, round_number: int) -> int:
+        """Return the height of the round's last attempt so far. The bootstrap is round 0."""
+        return BOOTSTRAP_HEIGHT + round_number + bisect.bisect(self._aborted_rounds, round_number)
+
     def _index_decision(self, decision: Decision) -> None:
         if isinstance(decision.outcome, Final):
-            self._final_heights.append(decision.height)
+            self.last_final_round += 1
+        elif isinstance(decision.outcome, Abort):
+            self._aborted_rounds.append(decision.round_number)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
         self.height += 1
