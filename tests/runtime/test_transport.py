@@ -264,3 +264,14 @@ async def test_large_frame_is_dropped_only_while_its_copy_is_in_transit():
     await exchange_frame(second, first)  # carries the TCP acknowledgement
     first.transport.send_frame(1, large)
     await wait_until(lambda: second.frames.count((0, large)) == 2)
+
+
+@run_async
+async def test_delivered_frames_are_forgotten():
+    first, second = await start_pair()
+    for _ in range(10):
+        first.transport.send_frame(1, os.urandom(2 * LARGE_FRAME_BYTES))
+        await exchange_frame(first, second)
+        await exchange_frame(second, first)  # carries the TCP acknowledgement
+    (connection,) = first.transport._list_connections()
+    assert len(connection._in_transit._end_offsets) == 1

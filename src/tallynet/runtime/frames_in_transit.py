@@ -18,10 +18,17 @@ class FramesInTransit:
         self._end_offsets: dict[int, int] = {}
 
     def contains_frame(self, frame: bytes, count_delivered_bytes: Callable[[], int]) -> bool:
-        end_offset = self._end_offsets.get(hash(frame)) if len(frame) > LARGE_FRAME_BYTES else None
-        return end_offset is not None and end_offset > count_delivered_bytes()
+        """Also forget the delivered frames, which would take 30 KB on each connection."""
+        if len(frame) <= LARGE_FRAME_BYTES or not self._end_offsets:
+            return False
+        delivered_bytes = count_delivered_bytes()
+        self._end_offsets = {
+            key: offset for key, offset in self._end_offsets.items() if offset > delivered_bytes
+        }
+        return hash(frame) in self._end_offsets
 
     def add_frame(self, frame: bytes, end_offset: int) -> None:
+        """Add a frame for which `contains_frame` has just returned False."""
         if len(frame) > LARGE_FRAME_BYTES:
             if len(self._end_offsets) == MAX_FRAME_COUNT:
                 del self._end_offsets[next(iter(self._end_offsets))]
