@@ -1,5 +1,6 @@
 """Faults and measurements that a test installs in a peer process before the peer starts."""
 
+import asyncio
 import contextlib
 import ctypes
 import functools
@@ -18,6 +19,7 @@ from tallynet.runtime.logs import log_info
 
 SO_ATTACH_FILTER = 26  # Linux; it needs no privilege
 BPF_RETURN = 0x06
+MAX_CLEARED_CACHE_SIZE = 8
 
 
 def drop_inbound_packets(tcp_socket):
@@ -51,12 +53,31 @@ def install_clock_offset(offset_seconds):
     time.monotonic = lambda: read_monotonic_clock() + abs(offset_seconds)
 
 
+def clear_small_caches():
+    """Empty the caches that cannot leak, but whose fill level depends on timing.
+
+    Each rebalance adds a layout to the LRU caches, and uplink measurements cause one at any round.
+    The interpreter's type cache keeps up to 4,096 temporary attribute names, by their address.
+    """
+    for name, module in list(sys.modules.items()):
+        for value in vars(module).values() if name.startswith("tallynet.") else ():
+            is_cache = callable(value) and hasattr(value, "cache_info")
+            if is_cache and value.cache_info().maxsize in range(MAX_CLEARED_CACHE_SIZE + 1):
+                value.cache_clear()
+    sys._clear_type_cache()
+
+
 def install_usage_report():
     """On SIGUSR1, log the live allocations and the open file descriptors."""
 
-    def report_usage(*_):
-        gc.collect()
+    def report_usage():
         descriptor_count = psutil.Process().num_fds()
+        clear_small_caches()
+        gc.collect()
         log_info("usage", block_count=sys.getallocatedblocks(), descriptor_count=descriptor_count)
 
-    signal.signal(signal.SIGUSR1, report_usage)
+    def schedule_report(*_):
+        """A signal handler can interrupt a callback, whose temporary objects would count."""
+        asyncio.get_running_loop().call_soon_threadsafe(report_usage)
+
+    signal.signal(signal.SIGUSR1, schedule_report)

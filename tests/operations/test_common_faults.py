@@ -221,16 +221,15 @@ def test_peers_whose_clocks_differ_by_years_are_accepted(prepare_network):
 
 
 def test_rounds_leak_no_memory_and_no_file_descriptors(prepare_network):
-    round_count = 60
+    warm_up_rounds, measured_rounds = range(1, 61), range(61, 361)
     _, peers = prepare_network(3, quorum_percent=100, retained_round_count=2)
     start_instrumented_peers(peers, lambda _: "install_usage_report()")
     samples = []
-    for first_round in (1, 1 + round_count):  # the first series is the warm-up
-        for round_number in range(first_round, first_round + round_count):
+    for rounds in (warm_up_rounds, measured_rounds):
+        for round_number in rounds:
             run_process_round(peers, round_number)
         samples.append([trigger_instrumentation(peer, "usage") for peer in peers])
 
     for before, after in zip(*samples, strict=True):
         assert after["descriptor_count"] <= before["descriptor_count"] + len(peers)
-        # The key index gains about 6 blocks a round, for rows that are kept for ever.
-        assert after["block_count"] <= before["block_count"] + 15 * round_count
+        assert 0 < after["block_count"] < before["block_count"] + len(measured_rounds)

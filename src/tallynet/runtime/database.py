@@ -68,21 +68,20 @@ def verify_row(kind: object, number: object, name: object, checksum: object, val
         raise DatabaseDamagedError("a row does not match its checksum")
 
 
-def commit_batch(connection: sqlite3.Connection, batch: WriteBatch, header: Header) -> None:
+def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> None:
     """Apply `batch` and store `header` in one transaction."""
-    with connection:
-        connection.executemany(_UPSERT, _build_rows(batch, header))
+    with cursor.connection:
+        cursor.executemany(_UPSERT, _build_rows(batch, header))
         for table, limit in batch.truncations.items():
-            connection.execute(
-                "DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit)
-            )
+            cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))
 
 
 def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:
     """Return the bytes of a database file that holds the rows of `batch`."""
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         connection.execute(_SCHEMA)
-        commit_batch(connection, batch, Header(DATABASE_FORMAT_VERSION, owner, len(batch.rows)))
+        header = Header(DATABASE_FORMAT_VERSION, owner, len(batch.rows))
+        commit_batch(connection.cursor(), batch, header)
         image = connection.serialize()
     # File format versions 2, 2 at offset 18 select WAL mode. An in-memory database cannot enter
     # that mode, and switching at the first start would cost several fsyncs.

@@ -65,6 +65,7 @@ class Driver:
         self._storage = storage
         self._contact_task: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
+        self._is_collection_scheduled = False
         self._deadline = float("inf")
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = float("inf")
@@ -221,4 +222,10 @@ class Driver:
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])
-            self._loop.call_later(GARBAGE_COLLECTION_DELAY_SECONDS, gc.collect)
+            if not self._is_collection_scheduled:
+                self._is_collection_scheduled = True
+                self._loop.call_later(GARBAGE_COLLECTION_DELAY_SECONDS, self._collect_garbage)
+
+    def _collect_garbage(self) -> None:
+        self._is_collection_scheduled = False
+        gc.collect()

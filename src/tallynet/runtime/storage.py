@@ -64,6 +64,9 @@ class Storage:
         with contextlib.ExitStack() as resources, self._translate_errors():
             self._reader = resources.enter_context(contextlib.closing(_connect(path)))
             self._writer = resources.enter_context(contextlib.closing(_connect(path)))
+            # `Connection.execute` creates a cursor, and keeps references to up to 200 dead ones.
+            self._read_cursor = resources.enter_context(contextlib.closing(self._reader.cursor()))
+            self._write_cursor = resources.enter_context(contextlib.closing(self._writer.cursor()))
             self._verify_database()
             self._enable_wal()
             self._sync_recovered_commits()
@@ -107,7 +110,7 @@ class Storage:
 
         def commit() -> None:
             with self._translate_errors():
-                commit_batch(self._writer, batch, header)
+                commit_batch(self._write_cursor, batch, header)
 
         def finish_write(error: Exception | None) -> None:
             if error is None:
@@ -119,7 +122,7 @@ class Storage:
 
     def _select_values(self, query: str, key_prefix: tuple[Any, ...]) -> dict[bytes, bytes]:
         with self._translate_errors():
-            rows = self._reader.execute(query, key_prefix).fetchall()
+            rows = self._read_cursor.execute(query, key_prefix).fetchall()
         for row in rows:
             verify_row(*row)
         return {name: value for _, _, name, _, value in rows}
