@@ -71,8 +71,11 @@ def measure_peer(peer: Any) -> dict[str, float]:
     uri = f"{(state_path / DATABASE_NAME).as_uri()}?mode=ro"
     with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
         table_bytes = dict(connection.execute(query))
+    memory = process.memory_full_info()
     return {
-        "pss_mb": process.memory_full_info().pss / 1e6,
+        "pss_mb": memory.pss / 1e6,
+        # Unlike PSS, it does not depend on how many other processes map the same libraries.
+        "anonymous_kb": (memory.rss - memory.shared) / 1e3,
         "file_descriptors": process.num_fds(),
         "database_kb": (state_path / DATABASE_NAME).stat().st_size / 1e3,
         "wal_kb": (state_path / f"{DATABASE_NAME}-wal").stat().st_size / 1e3,
