@@ -4,7 +4,7 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import HistoryPage, RelayChunk
+from tallynet.protocol.messages import HistoryPage, HistoryRequest, RelayChunk
 from tallynet.protocol.recovery import catch_up
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.network import Cut
@@ -73,3 +73,13 @@ def test_history_page_ends_at_its_limit_of_membership_changes(monkeypatch):
     start_peers(simulation, [0])
 
     assert message_counts[HistoryPage] == 3
+
+
+def test_history_page_in_transit_is_not_repeated_after_another_decision():
+    simulation = start_network(5)
+    source, message_counts = simulation.nodes[0].process.peer, count_sent_messages(simulation)
+    for _ in range(2):
+        source.handle_message(1, HistoryRequest(1, 1, 0), simulation.scheduler.now)
+        run_round(simulation, range(5))
+
+    assert message_counts[HistoryPage] == 1

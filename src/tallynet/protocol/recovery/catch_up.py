@@ -42,7 +42,8 @@ class CatchUp:
         self._request_time = math.inf
         self._buffered: list[Decision] = []
         self._retries = Retries(context)
-        # Until when a page may be in transit, by (requester, its session, start height).
+        # Until when a page may be in transit, by (requester, its session, start height). The
+        # transport drops only equal copies, and a page changes with each decision of its sender.
         self._page_times: dict[tuple[int, int, int], float] = {}
 
     def reset_progress(self) -> None:
