@@ -2,7 +2,7 @@ import socket
 
 import pytest
 
-from tallynet.demo.network import MINORITY_HOST, find_free_ports
+from tallynet.demo.network import MINORITY_HOST
 from tallynet.demo.proxy import Route, run_proxies
 from tallynet.errors import OperatorError
 
@@ -10,8 +10,8 @@ HOST = "127.0.0.1"
 TIMEOUT_SECONDS = 30
 
 
-def test_cut_holds_only_traffic_between_hosts_and_heal_delivers_it():
-    route = Route(HOST, *find_free_ports(2))
+def test_cut_holds_only_traffic_between_hosts_and_heal_delivers_it(free_ports):
+    route = Route(HOST, *free_ports[:2])
 
     def connect_from(host):
         client = socket.create_connection((HOST, route.port), TIMEOUT_SECONDS, (host, 0))

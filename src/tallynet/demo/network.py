@@ -54,8 +54,9 @@ def _move_listener(peer_directory: Path, listen_port: int) -> Route:
 
 
 def find_free_ports(port_count: int) -> list[int]:
-    ports = []
-    for port in random.sample(PORT_RANGE, len(PORT_RANGE)):
+    """Return adjacent ports, so that two demos that start together rarely choose the same one."""
+    ports, offset = [], random.randrange(len(PORT_RANGE))
+    for port in (*PORT_RANGE[offset:], *PORT_RANGE[:offset]):
         try:
             socket.create_server((LOOPBACK_HOST, port)).close()
         except OSError as error:
