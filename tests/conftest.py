@@ -7,6 +7,13 @@ import pytest
 
 from tallynet.cluster.launcher import start_cluster
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_test_cluster, reserve_ports
+from tests.runtime.support import PORT_RESERVATIONS
+
+
+@pytest.fixture(autouse=True)
+def release_test_ports():
+    with PORT_RESERVATIONS:
+        yield
 
 
 @pytest.fixture

@@ -18,7 +18,7 @@ import numpy as np
 
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.directory import PeerConfig, create_peer_directory
-from tests.runtime.support import HANG_TIMEOUT_SECONDS, Network, find_free_ports
+from tests.runtime.support import HANG_TIMEOUT_SECONDS, Network, reserve_test_ports
 
 PROBE_COUNT = 200
 CLASS_COUNT = 11
@@ -139,7 +139,7 @@ class PeerProcess:
 def create_peers(path: Path, network: Network) -> Iterator[list[PeerProcess]]:
     """Write the peer directories. Every process that the caller starts is killed at the end."""
     peers, members = [], network.genesis.members
-    api_ports = set(find_free_ports(2 * len(members))) - {member.port for member in members}
+    api_ports = list(reserve_test_ports(len(members)))
     for member, private_key in zip(members, network.private_keys, strict=True):
         config = PeerConfig(member=member, api_port=api_ports.pop(), api_token="secret-token")
         peers.append(PeerProcess(path / str(member.index), config))

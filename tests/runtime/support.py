@@ -4,19 +4,21 @@ import asyncio
 import contextlib
 import functools
 import os
-import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import uvloop
 
-from tallynet.protocol.genesis import Genesis, Member, Settings
+from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
+from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.transport import Transport
+from tests.cluster.support import reserve_ports
 
 HANG_TIMEOUT_SECONDS = 120
+PORT_RESERVATIONS = contextlib.ExitStack()  # tests/conftest.py closes it after each test
 
 
 def run_async(test):
@@ -43,12 +45,9 @@ async def wait_until(condition: Callable[[], object]) -> None:
         await asyncio.sleep(0.002)
 
 
-def find_free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        servers = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [server.getsockname()[1] for server in servers]
+def reserve_test_ports(count: int) -> range:
+    """Return ports that no other test and no outbound connection takes until this test ends."""
+    return PORT_RESERVATIONS.enter_context(reserve_ports())[:count]
 
 
 @dataclass
@@ -57,12 +56,17 @@ class Network:
     operator_key: KeyPair
     private_keys: list[bytes]
 
+    def sign_removal(self, index: int) -> Removal:
+        digest = self.genesis.compute_digest()
+        return sign_change(Removal(index), self.operator_key.private_key, digest)
+
 
 def create_network(peer_count: int, outbound_only=(), host="127.0.0.1", **settings) -> Network:
     keys = [generate_peer_key() for _ in range(peer_count)]
+    ports = reserve_test_ports(peer_count)
     members = tuple(
         Member(index, key.public_key, host, port, accepts_inbound=index not in outbound_only)
-        for index, (key, port) in enumerate(zip(keys, find_free_ports(peer_count), strict=True))
+        for index, (key, port) in enumerate(zip(keys, ports, strict=True))
     )
     operator_key = generate_operator_key()
     genesis = Genesis(Settings(**settings), operator_key.public_key, members)
@@ -92,6 +96,7 @@ async def start_endpoint(
         private_key or network.private_keys[index],
         wire_version,
         lambda: endpoint,
+        network.sign_removal,
     )
     endpoint.transport = Transport(
         authenticator,

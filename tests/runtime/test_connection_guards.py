@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 
 import pytest
@@ -108,6 +109,40 @@ async def test_removal_closes_the_connection_and_revokes_the_key(caplog):
     await assert_refused(sender, receiver, caplog, "peer 1 was removed")
 
 
+@pytest.mark.parametrize(("delay_seconds", "is_dialling"), [(1_000, False), (0, True)])
+@run_async
+async def test_removed_peer_delays_its_dials_and_still_answers(delay_seconds, is_dialling):
+    network = create_network(3)
+    informed, uninformed = await start_pair(network)
+    informed.removed = frozenset([2])
+    removed = await start_endpoint(network, 2, removed_dial_delay_seconds=delay_seconds)
+    removed.transport.send_frame(0, b"x")
+    await wait_until(lambda: removed.failures)
+    assert removed.transport.is_removed
+
+    removed.transport.connect_peer(0)
+    removed.transport.send_frame(0, b"x")
+    assert (0 in removed.transport._links, removed.failures) == (is_dialling, [0])
+    await exchange_frame(uninformed, removed)
+    await exchange_frame(removed, uninformed)
+
+
+@pytest.mark.parametrize("fault", ["signature", "index"])
+@run_async
+async def test_refusal_without_the_order_of_the_operator_removes_no_peer(monkeypatch, fault):
+    network = create_network(2)
+    removal = replace(network.sign_removal(7), index=1 if fault == "signature" else 7)
+    monkeypatch.setattr(network, "sign_removal", lambda _: removal)
+    receiver, sender = await start_pair(network)
+    receiver.removed = frozenset([1])
+    sender.transport.send_frame(0, b"x")
+    await wait_until(lambda: sender.failures)
+
+    assert not sender.transport.is_removed
+    receiver.removed = frozenset()
+    await exchange_frame(sender, receiver)
+
+
 @run_async
 async def test_replayed_connection_delivers_nothing_and_replaces_nothing():
     receiver, sender = await start_pair()
@@ -173,3 +208,27 @@ async def test_oversized_frame_closes_the_connection(caplog, monkeypatch):
     sender.transport.send_frame(0, bytes(100_001))
     await wait_until(lambda: receiver.failures == [1])
     assert list_log_reasons(caplog, "connection_rejected") == ["a frame exceeds 100000 bytes"]
+
+
+@run_async
+async def test_sum_of_incomplete_frames_is_bounded_at_the_cost_of_the_longest():
+    network, chunk_bytes = create_network(4), framing.MAX_CHUNK_BYTES
+    receiver = await start_endpoint(network, 0, total_incomplete_frame_bytes=10 * chunk_bytes)
+    senders, remaining_writes = {}, {}
+    for index, chunk_count in {1: 3, 2: 6, 3: 2}.items():
+        senders[index] = await start_endpoint(network, index)
+        await exchange_frame(senders[index], receiver)
+        (connection,) = senders[index].transport._list_connections()
+        data = connection._cipher.encrypt_frame(bytes(chunk_count * chunk_bytes))
+        connection._write_bytes(data[:-1])
+        remaining_writes[index] = functools.partial(connection._write_bytes, data[-1:])
+        expected_count = len(receiver.activities) + chunk_count
+        await wait_until(lambda count=expected_count: len(receiver.activities) == count)
+    assert receiver.failures == [2]
+
+    for index in (1, 3):
+        remaining_writes[index]()
+        await exchange_frame(senders[index], receiver)
+    senders[1].transport.send_frame(0, bytes(10 * chunk_bytes))  # complete frames do not count
+    await wait_until(lambda: (1, bytes(10 * chunk_bytes)) in receiver.frames)
+    assert receiver.failures == [2]

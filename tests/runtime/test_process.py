@@ -9,6 +9,7 @@ import sqlite3
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
 from tallynet.protocol.interface import Table
@@ -150,6 +151,26 @@ def test_outbound_only_peer_votes(prepare_network):
     start_peers(peers)
     run_round(peers, 1)
     assert peers[3].get_resource("/v1/rounds/1").parse_json()["participants"] == [0, 1, 2, 3]
+
+
+def test_removed_peer_reports_its_removal_even_after_losing_its_disk(prepare_network):
+    network, peers = prepare_network(4)
+    start_peers(peers)
+    body, removed = msgspec.json.encode({"removals": [network.sign_removal(3)]}), peers[3]
+    assert peers[0].send_request("POST", "/v1/membership", body).status == 202
+
+    def wait_for_removal():
+        wait_until(lambda: removed.has_logged("removed_from_network"))
+        status = removed.get_status()
+        assert status["state"] == "catching_up"
+        assert status["progress"]["reason"] == "this peer was removed from the network"
+
+    wait_for_removal()
+    removed.kill()
+    removed.log_lines.clear()
+    shutil.rmtree(removed.path / "state")
+    removed.start()
+    wait_for_removal()
 
 
 def test_peer_imports_no_heavy_package():

@@ -212,6 +212,9 @@ class Peer:
     def read_decision(self, height: int) -> bytes | None:
         return self._context.disk.read_row(Key(Table.DECISION, height))
 
+    def read_removal(self, peer: int) -> Removal:
+        return self._history.read_removal(peer)
+
     def submit_changes(self, joins: list[Member], removals: list[Removal], now: float) -> None:
         """The caller has verified the operator's signatures."""
         self._context.now = now

@@ -24,9 +24,10 @@ from tallynet.runtime.framing import LENGTH_BYTES, MAX_RECORD_BYTES, FrameCipher
 from tallynet.runtime.handshake import (
     PREAMBLE_BYTES,
     Authenticator,
+    RemovedError,
     Response,
     WireError,
-    read_response,
+    describe_refusal,
     write_response,
 )
 from tallynet.runtime.limits import TransportLimits
@@ -75,6 +76,9 @@ class ConnectionOwner(Protocol):
         """Another record of a long frame has arrived."""
 
     def handle_close_request(self, connection: "Connection") -> None: ...
+
+    def handle_own_removal(self) -> None:
+        """A dial was refused with proof that this peer is removed. `handle_end` follows."""
 
     def handle_end(self, connection: "Connection", failure: str | None) -> None:
         """The last event, unless the owner aborts. `failure` is None after a graceful close."""
@@ -126,6 +130,10 @@ class Connection(asyncio.Protocol):
 
     def get_queued_bytes(self) -> int:
         return self._stream.get_write_buffer_size()
+
+    def count_incomplete_frame_bytes(self) -> int:
+        assert self._cipher is not None
+        return self._cipher.count_incomplete_frame_bytes()
 
     def read_tcp_state(self) -> TcpState:
         return read_tcp_state(self._stream)
@@ -224,13 +232,18 @@ class Connection(asyncio.Protocol):
         self._noise, request, refusal = self._owner.authenticator.read_request(message)
         if refusal:
             self._write_handshake_record(write_response(self._noise, Response(b"", refusal)))
-            raise WireError(refusal)
+            raise WireError(describe_refusal(refusal))
         self.peer, self.remote_link_id = request.peer, request.link_id
         self._handle_record = _reject_record
         self._owner.handle_request(self)
 
     def _handle_response(self, message: bytes) -> None:
-        self.remote_link_id = read_response(self._noise, message).link_id
+        try:
+            response = self._owner.authenticator.read_response(self._noise, message)
+        except RemovedError:
+            self._owner.handle_own_removal()
+            raise
+        self.remote_link_id = response.link_id
         self._finish_handshake()
         self.send_frame(b"")
         self._establish()
@@ -285,7 +298,7 @@ class Connection(asyncio.Protocol):
     def _has_partial_frame(self) -> bool:
         if self._has_ended or self._cipher is None:
             return False
-        return bool(self._buffer) or self._cipher.has_partial_frame
+        return bool(self._buffer or self._cipher.count_incomplete_frame_bytes())
 
     def _start_progress_timer(self) -> None:
         self._progress_bytes = 0

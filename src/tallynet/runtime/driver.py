@@ -46,7 +46,12 @@ class Driver:
         self.directory = directory
         self.peer = Peer(genesis, member, storage, secrets.randbits(128), time.monotonic())
         authenticator = Authenticator(
-            genesis, member, directory.private_key, WIRE_VERSION, lambda: self.peer.registry
+            genesis,
+            member,
+            directory.private_key,
+            WIRE_VERSION,
+            lambda: self.peer.registry,
+            self.peer.read_removal,
         )
         self.transport = Transport(
             authenticator,
@@ -71,6 +76,7 @@ class Driver:
         self._timer_deadline = float("inf")
         self._progress = asyncio.Event()
         self._removed_count = 0
+        self._is_removed = False
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
@@ -97,8 +103,11 @@ class Driver:
             self._loop.call_soon(self._flush_effects)
 
     def get_status(self) -> Status:
-        """A peer that cannot write has no connections, so it is not ready and may be behind."""
+        """A peer that is removed or cannot write has no connections, so it may be behind."""
         status = self.peer.get_status()
+        if self._is_removed:
+            progress = replace(status.progress, reason="this peer was removed from the network")
+            return replace(status, state="catching_up", progress=progress)
         return status if self.storage_error is None else replace(status, state="catching_up")
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:
@@ -163,9 +172,7 @@ class Driver:
                 self.transport.send_frame(peer, frame)
         for peer in effects.connections:
             self.transport.connect_peer(peer)
-        if (removed_count := len(self.peer.registry.removed)) != self._removed_count:
-            self._removed_count = removed_count
-            self.transport.disconnect_removed_peers()
+        self._apply_removals()
         self._deadline = effects.deadline
         if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
             self._start_timer()
@@ -173,6 +180,15 @@ class Driver:
             self._progress.set()
             self._progress.clear()
             self._handle_state_change()
+
+    def _apply_removals(self) -> None:
+        removed, index = self.peer.registry.removed, self.directory.config.member.index
+        if len(removed) != self._removed_count:
+            self._removed_count = len(removed)
+            self.transport.disconnect_removed_peers()
+        if not self._is_removed and (self.transport.is_removed or index in removed):
+            self._is_removed = True
+            log_warning("removed_from_network")
 
     def _start_timer(self) -> None:
         if self._timer is not None:

@@ -31,9 +31,8 @@ class FrameCipher:
         self._decrypt = noise.noise_protocol.cipher_state_decrypt.decrypt_with_ad
         self._chunks: list[bytes] = []
 
-    @property
-    def has_partial_frame(self) -> bool:
-        return bool(self._chunks)
+    def count_incomplete_frame_bytes(self) -> int:
+        return len(self._chunks) * MAX_CHUNK_BYTES
 
     def encrypt_frame(self, frame: bytes) -> bytes:
         """Return the records of `frame`. They must be sent in the order of the calls."""

@@ -10,7 +10,7 @@ from msgspec import Struct
 from noise.connection import Keypair, NoiseConnection
 from noise.exceptions import NoiseValueError
 
-from tallynet.protocol.genesis import Genesis, Member
+from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.membership.signatures import verify_change
 
 NOISE_PROTOCOL_NAME = b"Noise_IK_25519_ChaChaPoly_SHA256"
@@ -23,6 +23,10 @@ _MAGIC = b"TALY"
 
 class WireError(Exception):
     """The remote side is incompatible, is not authorized, or has sent invalid data."""
+
+
+class RemovedError(WireError):
+    """The remote side has shown the operator's order that removes this peer."""
 
 
 class Membership(Protocol):
@@ -48,7 +52,7 @@ class Response(Struct, array_like=True):
     """The payload of the second handshake message."""
 
     link_id: bytes
-    refusal: str = ""
+    refusal: str | Removal = ""
 
 
 _Payload = TypeVar("_Payload", Request, Response)
@@ -64,9 +68,12 @@ class Authenticator:
         private_key: bytes,
         wire_version: int,
         get_membership: Callable[[], Membership],
+        read_removal: Callable[[int], Removal],
     ) -> None:
+        """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
         self.member = member
         self.get_membership = get_membership
+        self._read_removal = read_removal
         self._private_key = private_key
         self._operator_public_key = genesis.operator_public_key
         self._genesis_digest = genesis.compute_digest()
@@ -98,7 +105,7 @@ class Authenticator:
             raise WireError(f"the public key of peer {remote.index} is invalid") from error
         return noise, bytes(message)
 
-    def read_request(self, message: bytes) -> tuple[NoiseConnection, Request, str]:
+    def read_request(self, message: bytes) -> tuple[NoiseConnection, Request, str | Removal]:
         """Start a handshake as the responder.
 
         Return its state, the request, and the reason to refuse it, which is empty if there is none.
@@ -110,18 +117,31 @@ class Authenticator:
         public_key = noise.noise_protocol.handshake_state.rs.public_bytes
         return noise, request, self._find_refusal(request, public_key)
 
+    def read_response(self, noise: NoiseConnection, message: bytes) -> Response:
+        """Raise `WireError` for a refusal. Without the operator's signature, it removes no peer."""
+        response = _read_payload(noise, message, Response)
+        if not (refusal := response.refusal):
+            return response
+        is_removed = (
+            isinstance(refusal, Removal)
+            and refusal.index == self.member.index
+            and verify_change(refusal, self._operator_public_key, self._genesis_digest)
+        )
+        error_type = RemovedError if is_removed else WireError
+        raise error_type(f"refused by the remote peer: {describe_refusal(refusal)}")
+
     def _create_noise(self) -> NoiseConnection:
         noise = NoiseConnection.from_name(NOISE_PROTOCOL_NAME)
         noise.set_prologue(self.preamble + self._genesis_digest)
         noise.set_keypair_from_private_bytes(Keypair.STATIC, self._private_key)
         return noise
 
-    def _find_refusal(self, request: Request, public_key: bytes) -> str:
+    def _find_refusal(self, request: Request, public_key: bytes) -> str | Removal:
         peer, membership = request.peer, self.get_membership()
         if peer == self.member.index:
             return f"both sides are peer {peer}"
         if peer in membership.removed:
-            return f"peer {peer} was removed from the network"
+            return self._read_removal(peer)
         if (member := membership.members.get(peer)) is None:
             if isinstance(request.identity, int) or not verify_change(
                 request.identity, self._operator_public_key, self._genesis_digest
@@ -135,11 +155,10 @@ def write_response(noise: NoiseConnection, response: Response) -> bytes:
     return bytes(noise.write_message(msgspec.msgpack.encode(response)))
 
 
-def read_response(noise: NoiseConnection, message: bytes) -> Response:
-    response = _read_payload(noise, message, Response)
-    if response.refusal:
-        raise WireError(f"refused by the remote peer: {response.refusal}")
-    return response
+def describe_refusal(refusal: str | Removal) -> str:
+    if isinstance(refusal, Removal):
+        return f"peer {refusal.index} was removed from the network"
+    return refusal
 
 
 def _read_payload(noise: NoiseConnection, message: bytes, payload_type: type[_Payload]) -> _Payload:

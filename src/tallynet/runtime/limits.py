@@ -16,9 +16,14 @@ class TransportLimits:
     frame_progress_bytes: int = 4_096
     # How often an outbound-only peer looks for connections that a change of address has broken.
     path_check_seconds: float = 1.0
+    # How long a removed peer dials no one after a refusal. It does not stop for good, because
+    # peers that have missed the removal may need its answer to repeat that decision.
+    removed_dial_delay_seconds: float = 600.0
     queued_bytes_per_peer: int = 64 * 2**20
     # Above this sum of all send queues, the peers with the longest ones are disconnected.
     total_queued_bytes: int = 256 * 2**20
+    # Above this sum of all incomplete inbound frames, the peers with the longest are disconnected.
+    total_incomplete_frame_bytes: int = 256 * 2**20
     # Above this number of connected peers, the longest idle ones are disconnected.
     link_count: int = 400
     # The same for an outbound-only peer. It is lower because the other side never disconnects one.

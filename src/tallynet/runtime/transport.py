@@ -10,6 +10,7 @@ handshake distinguishes the two cases: a peer draws a new one whenever its conne
 
 import asyncio
 import heapq
+import math
 import os
 import time
 from collections.abc import Callable, Iterable
@@ -18,7 +19,7 @@ from dataclasses import dataclass, field
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
 from tallynet.runtime.connection import Connection, TrafficCounters
-from tallynet.runtime.framing import LENGTH_BYTES, MAX_FRAME_BYTES, TAG_BYTES
+from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_warning
@@ -53,6 +54,9 @@ class _Link:
             self.established[0].get_queued_bytes() if self.established else 0
         )
 
+    def count_incomplete_frame_bytes(self) -> int:
+        return sum(connection.count_incomplete_frame_bytes() for connection in self.established)
+
 
 class Transport:
     """`deliver_frame(peer, frame)` may raise `WireError`, which closes that peer's connections.
@@ -76,6 +80,7 @@ class Transport:
         self.authenticator = authenticator
         self.limits = limits
         self.counters = TrafficCounters()
+        self.is_removed = False  # another peer has proved that this one is
         self._deliver_frame = deliver_frame
         self._report_failure = report_failure
         self._report_reconnection = report_reconnection
@@ -87,6 +92,8 @@ class Transport:
             limits.link_count if accepts_inbound else limits.outbound_only_link_count
         )
         self._unsent_bytes_bound = 0  # the sum over all links is at most this
+        self._incomplete_frame_bytes_bound = 0  # likewise
+        self._next_dial_time = -math.inf
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
         self._source = Source({}, is_required=True)
         self._monitor_task: asyncio.Task[None] | None = None
@@ -150,7 +157,7 @@ class Transport:
 
         A large frame is dropped if an equal one is still in transit.
         """
-        if self._is_suspended:
+        if self._is_suspended or (peer not in self._links and self._is_dialling_delayed()):
             return
         self._unsent_bytes_bound += len(frame) + LENGTH_BYTES + TAG_BYTES
         link = self._links.get(peer) or self._ensure_link(peer)
@@ -166,8 +173,10 @@ class Transport:
             link.queue.append(frame)
             link.queued_bytes += len(frame)
             self._advance_link(link)
-        if self._unsent_bytes_bound > self.limits.total_queued_bytes:
-            self._fail_longest_queues()
+        if self._unsent_bytes_bound > (limit := self.limits.total_queued_bytes):
+            self._unsent_bytes_bound = self._fail_largest_buffers(
+                _Link.count_unsent_bytes, limit, "send queue"
+            )
 
     def disconnect_removed_peers(self) -> None:
         for peer in self._links.keys() & self.authenticator.get_membership().removed:
@@ -219,6 +228,15 @@ class Transport:
     def handle_partial_frame(self, connection: Connection) -> None:
         self._links[connection.peer].last_use_time = time.monotonic()
         self._report_activity(connection.peer)
+        self._incomplete_frame_bytes_bound += MAX_CHUNK_BYTES
+        if self._incomplete_frame_bytes_bound > (limit := self.limits.total_incomplete_frame_bytes):
+            self._incomplete_frame_bytes_bound = self._fail_largest_buffers(
+                _Link.count_incomplete_frame_bytes, limit, "incomplete frame"
+            )
+
+    def handle_own_removal(self) -> None:
+        self.is_removed = True
+        self._next_dial_time = time.monotonic() + self.limits.removed_dial_delay_seconds
 
     def handle_close_request(self, connection: Connection) -> None:
         self._close_link(self._links[connection.peer])
@@ -247,7 +265,12 @@ class Transport:
             self._links[peer] = _Link(peer)
         return self._links[peer]
 
+    def _is_dialling_delayed(self) -> bool:
+        return time.monotonic() < self._next_dial_time
+
     def _find_dialable_member(self, peer: int) -> Member | None:
+        if self._is_dialling_delayed():
+            return None
         membership = self.authenticator.get_membership()
         member = membership.members.get(peer) or self._contacts.get(peer)
         is_dialable = member is not None and member.accepts_inbound
@@ -277,13 +300,17 @@ class Transport:
             self._start_dial(link)
             self._advance_link(link)
 
-    def _fail_longest_queues(self) -> None:
-        """Compute the exact sum of the send queues, and bring it within its limit."""
-        links = sorted(self._links.values(), key=_Link.count_unsent_bytes)
-        self._unsent_bytes_bound = sum(link.count_unsent_bytes() for link in links)
-        while self._unsent_bytes_bound > (limit := self.limits.total_queued_bytes):
-            self._unsent_bytes_bound -= (link := links.pop()).count_unsent_bytes()
-            self._fail_link(link, f"it has the longest send queue, and all exceed {limit} bytes")
+    def _fail_largest_buffers(
+        self, count_bytes: Callable[[_Link], int], limit_bytes: int, buffer_name: str
+    ) -> int:
+        """Bring the exact sum of `count_bytes` over all links within the limit, and return it."""
+        links = sorted(self._links.values(), key=count_bytes)
+        total_bytes = sum(map(count_bytes, links))
+        reason = f"it has the longest {buffer_name}, and all exceed {limit_bytes} bytes"
+        while total_bytes > limit_bytes:
+            total_bytes -= count_bytes(link := links.pop())
+            self._fail_link(link, reason)
+        return total_bytes
 
     def _advance_link(self, link: _Link) -> None:
         """Send the queue, or obtain a connection for it, or forget a link that has no use."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
 from tallynet.protocol.disk import Disk
-from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.membership.registry import Registry, build_registry
 from tallynet.protocol.serialization import decode_value, encode_value
@@ -44,8 +44,9 @@ class History:
         self._aborted_rounds = array("q")  # the round of each abort
         self._partition_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each partition
         self._membership_heights = array("q")  # of the decisions that change the registry
+        self._removal_heights = array("q")  # of those that remove a peer
         self._registry = build_registry(genesis.members)
-        self._applied_count = 0  # of those changes, in `_registry`
+        self._applied_count = 0  # of `_membership_heights`, in `_registry`
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
         self.epoch = self.build_epoch(self.height)
@@ -72,6 +73,12 @@ class History:
         decision = self.get_decision(self._compute_last_height(round_number))
         assert isinstance(decision.outcome, Final)
         return decision, decision.outcome
+
+    def read_removal(self, peer: int) -> Removal:
+        """Return the operator's order for `peer`, which a decision has removed."""
+        decisions = map(self.get_decision, reversed(self._removal_heights))
+        removals = (removal for decision in decisions for removal in decision.removals)
+        return next(removal for removal in removals if removal.index == peer)
 
     def append_decisions(self, decisions: list[Decision]) -> None:
         for decision in decisions:
@@ -106,6 +113,8 @@ class History:
             self._aborted_rounds.append(decision.round_number)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
+        if decision.removals:
+            self._removal_heights.append(decision.height)
         self.height += 1
         if decision.is_rebalance:
             self._partition_heights.append(self.height)
