@@ -123,8 +123,9 @@ class Attempt:
             context.send_message(leader, messages.FreshnessRequest(height, context.nonce))
 
     def _warm_up(self) -> None:
-        """Take handshakes and phase 1 off the next round's critical path."""
+        """Take handshakes, phase 1 and the codec's tables off the next round's critical path."""
         index, epoch = self._context.index, self.epoch
+        self.voter.warm_up()
         self.cell_leader.warm_up()
         self._proposer.warm_up()
         leader = next(self.cell.iterate_leaders(epoch.height))

@@ -26,6 +26,7 @@ from tallynet.tally.reference import ClassRanking
 from tallynet.tally.vector import (
     ABSTAIN,
     DecodeError,
+    IntegerArray,
     Vector,
     VectorLengthError,
     check_class_range,
@@ -66,6 +67,7 @@ class VectorCodec:
         if reference is not None:
             self._check_length(reference)
         self._packed_width = class_count.bit_length()
+        self._slice_orders: dict[int, IntegerArray] = {}  # by slice count
 
     @cached_property
     def ranking(self) -> ClassRanking:
@@ -80,6 +82,11 @@ class VectorCodec:
         if self.reference is None:
             return np.broadcast_to(np.int32(ABSTAIN), stop - start)
         return self.reference[start:stop]
+
+    def prepare_slices(self, slice_count: int) -> None:
+        """Precompute the part of `encode_slices` that depends only on the reference."""
+        if self.reference is not None:
+            self._slice_orders[slice_count] = self._sort_probes(self.reference, slice_count)
 
     def encode_slices(self, vector: Vector, slice_count: int) -> list[bytes]:
         """Return an independent payload for each part of `split_range(0, probe_count, ...)`.
@@ -132,7 +139,8 @@ class VectorCodec:
         if self._get_packed_size(-(-len(vector) // part_count)) <= _ALWAYS_PACKED_BYTES:
             return [self._pack_part(vector[start:stop]) for start, stop in pairwise(boundaries)]
         if mode is _Mode.DELTA:
-            bodies = encode_delta(vector, labels, np.array(boundaries), self.ranking)
+            order = self._sort_probes(labels, part_count)
+            bodies = encode_delta(vector, labels, order, np.array(boundaries), self.ranking)
         else:
             bodies = [encode_changes(vector, labels, self.class_count)]
         mode_byte = bytes([mode])
@@ -155,12 +163,18 @@ class VectorCodec:
         if messages:
             lengths = np.array([stop - start for start, stop in ranges])
             delta = decode_delta(messages, compute_boundaries(lengths), self.ranking)
-            order = self.ranking.sort_probes(labels, boundaries)
+            order = self._sort_probes(labels, len(payloads))
             if len(messages) < len(payloads):
                 order = np.concatenate([order[start:stop] for start, stop in ranges])
             vector[order.compress(delta.is_abstention)] = ABSTAIN
             vector[order.take(delta.miss_indices)] = delta.miss_classes
         return vector
+
+    def _sort_probes(self, labels: Vector, part_count: int) -> IntegerArray:
+        """`labels` is a range of the reference."""
+        if len(labels) == self.probe_count and part_count in self._slice_orders:
+            return self._slice_orders[part_count]
+        return self.ranking.sort_probes(labels, split_range(0, len(labels), part_count))
 
     def _is_packed(self, payload: bytes, count: int, other_mode: _Mode) -> bool:
         """Raise DecodeError unless the size and the mode of `payload` are valid."""

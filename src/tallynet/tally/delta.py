@@ -46,12 +46,16 @@ class Delta(NamedTuple):
 
 
 def encode_delta(
-    vector: Vector, labels: Vector, boundaries: IntegerArray, ranking: ClassRanking
+    vector: Vector,
+    labels: Vector,
+    order: IntegerArray,
+    boundaries: IntegerArray,
+    ranking: ClassRanking,
 ) -> list[bytes]:
-    """Return a message for each part of `vector`."""
+    """Return a message for each part of `vector`. `order` is the result of `sort_probes`."""
     # Each step frees its arrays before the next, since fresh memory costs more than the arithmetic.
     return encode_streams(
-        _build_streams(_compute_delta(vector, labels, boundaries, ranking), boundaries, ranking)
+        _build_streams(_compute_delta(vector, labels, order), boundaries, ranking)
     )
 
 
@@ -78,10 +82,7 @@ def decode_delta(
     return Delta(is_abstention, miss_indices, classes)
 
 
-def _compute_delta(
-    vector: Vector, labels: Vector, boundaries: IntegerArray, ranking: ClassRanking
-) -> Delta:
-    order = ranking.sort_probes(labels, boundaries.tolist())
+def _compute_delta(vector: Vector, labels: Vector, order: IntegerArray) -> Delta:
     # 0 for a match, 1 for an abstention and 2 for a miss.
     outcomes = (vector != labels).view(np.uint8) * ((vector != ABSTAIN).view(np.uint8) + 1)
     outcomes = outcomes.take(order)

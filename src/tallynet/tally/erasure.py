@@ -9,7 +9,7 @@ The reasons for not using a library are in journal/erasure-code.md.
 """
 
 from collections.abc import Mapping, Sequence
-from functools import cache
+from functools import cache, lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -99,19 +99,26 @@ def _build_field_tables() -> tuple[_ByteArray, NDArray[np.intp], _ByteArray]:
     return powers, logarithms, products
 
 
+@lru_cache(maxsize=1)  # All votes of a cell have the same points, unless they are being rebuilt.
+def _build_contributions(points: tuple[int, ...], target_points: tuple[int, ...]) -> _ByteArray:
+    """Return what each byte value at each point adds to each target: [point, value, target]."""
+    powers, logarithms, products = _build_field_tables()
+    column = np.array(points)[:, None]
+    # Lagrange coefficient of point s at target t: the product of (t - u) / (s - u) over u != s.
+    # Subtraction is XOR, and logarithms[0] == 0 omits the factor u == s from the denominator.
+    differences = logarithms[column ^ np.array(target_points)]
+    denominators = logarithms[column ^ column.T].sum(axis=1, keepdims=True)
+    coefficients = powers[(differences.sum(axis=0) - differences - denominators) % _GROUP_ORDER]
+    return np.ascontiguousarray(products[coefficients].transpose(0, 2, 1))
+
+
 def _interpolate_shards(shards: Mapping[int, bytes], target_points: Sequence[int]) -> list[bytes]:
     """Evaluate the polynomials through `shards` at `target_points`, which are not its keys."""
     if not target_points:
         return []
-    powers, logarithms, products = _build_field_tables()
-    points = np.array(list(shards))
-    # Lagrange coefficient of point s at target t: the product of (t - u) / (s - u) over u != s.
-    # Subtraction is XOR, and logarithms[0] == 0 omits the factor u == s from the denominator.
-    differences = logarithms[points[:, None] ^ np.array(target_points)]
-    denominators = logarithms[points[:, None] ^ points].sum(axis=1, keepdims=True)
-    coefficients = powers[(differences.sum(axis=0) - differences - denominators) % _GROUP_ORDER]
-    result = np.zeros((len(shards[points[0]]), len(target_points)), np.uint8)
-    for shard, row in zip(shards.values(), coefficients, strict=True):
-        # One lookup per input byte yields its contribution to every target.
-        result ^= products[row].T.take(np.frombuffer(shard, np.uint8), axis=0)
-    return [column.tobytes() for column in result.T]
+    contributions = _build_contributions(tuple(shards), tuple(target_points))
+    rows = np.frombuffer(b"".join(shards.values()), np.uint8).reshape(len(shards), -1)
+    result = np.zeros((rows.shape[1], len(target_points)), np.uint8)
+    for table, row in zip(contributions, rows, strict=True):
+        result ^= table.take(row, axis=0)
+    return [shard.tobytes() for shard in np.ascontiguousarray(result.T)]

@@ -58,9 +58,8 @@ class Holder:
 
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         context = self._context
-        for fragment in message.fragments:
-            self._store.add_fragment(fragment)
-            self._unreported.append(fragment[:3])
+        self._store.add_fragments(message.fragments)
+        self._unreported += [fragment[:3] for fragment in message.fragments]
         # The last vote is on the round's critical path, so it does not wait for a batch.
         if len(self._store.fragments) >= self._expected_vote_count:
             self._report_fragments()

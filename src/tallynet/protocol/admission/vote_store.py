@@ -55,18 +55,22 @@ class VoteStore:
         data_by_index = self.fragments.get((voter, vote_id))
         return None if data_by_index is None else data_by_index.get(fragment_index)
 
-    def add_fragment(self, fragment: Fragment) -> None:
-        """Keep `fragment` in memory until `save_fragments`. A stored one is never replaced."""
-        voter, vote_id, fragment_index, data = fragment
-        if fragment_index >= len(self.get_voter_cell(voter).holders):
-            raise RemoteProtocolError(
-                f"fragment_index is {fragment_index}; the cell of peer {voter} has fewer"
-            )
-        data_by_index = self.fragments.setdefault((voter, vote_id), {})
-        if fragment_index not in data_by_index:
-            data_by_index[fragment_index] = data
-            self._unsaved.append(fragment)
-            self.on_change()
+    def add_fragments(self, fragments: list[Fragment]) -> None:
+        """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
+        cell = None
+        for voter, _, fragment_index, _ in fragments:
+            if cell is None or voter not in cell.voters:
+                cell = self.get_voter_cell(voter)
+            if fragment_index >= len(cell.holders):
+                raise RemoteProtocolError(
+                    f"fragment_index is {fragment_index}; the cell of peer {voter} has fewer"
+                )
+        for fragment in fragments:
+            data_by_index = self.fragments.setdefault(fragment[:2], {})
+            if fragment.fragment_index not in data_by_index:
+                data_by_index[fragment.fragment_index] = fragment.data
+                self._unsaved.append(fragment)
+        self.on_change()
 
     def save_fragments(self) -> None:
         """Write the new fragments as one row."""

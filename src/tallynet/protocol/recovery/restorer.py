@@ -113,7 +113,7 @@ class Restorer:
         self._answer_requests(rebuild)
 
     def handle_restore_reply(self, sender: int, reply: RestoreReply) -> None:
-        self._store.add_fragment(reply.fragment)
+        self._store.add_fragments([reply.fragment])
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):

@@ -20,7 +20,7 @@ from tallynet.protocol.messages import (
 from tallynet.protocol.serialization import RemoteProtocolError
 from tallynet.protocol.submission.delegation import assign_delegates, is_worth_batching
 from tallynet.protocol.submission.upload_bases import UploadBases
-from tallynet.protocol.topology.layout import Cell
+from tallynet.protocol.topology.layout import HEIGHTS_PER_ROTATION, Cell
 from tallynet.protocol.topology.partition import is_thin
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
@@ -44,7 +44,9 @@ class Disperser:
     def __init__(
         self, context: Context, epoch: Epoch, cell: Cell, codec: VectorCodec, bases: UploadBases
     ) -> None:
-        self.delegates = assign_delegates(epoch.layout, cell, epoch.height)
+        # The heights of a rotation have the same leaders, and so share one cached assignment.
+        rotation_start = epoch.height - epoch.height % HEIGHTS_PER_ROTATION
+        self.delegates = assign_delegates(epoch.layout, cell, rotation_start)
         self._context = context
         self._epoch = epoch
         self._cell = cell

@@ -66,6 +66,9 @@ class Voter:
     def is_waiting(self) -> bool:
         return self._saved is not None and not self._is_answered
 
+    def warm_up(self) -> None:
+        self._codec.prepare_slices(self._cell.slice_count)
+
     def submit_vote(self, vote: Vote) -> VoteResult:
         if self._saved is None:
             self._save_vote(vote)
