@@ -70,6 +70,7 @@ class Attempt:
             messages.CarryReply: self.cell_leader.handle_carry_reply,
             messages.CellRequest: self.holder.handle_request,
             messages.CellAppend: self.holder.handle_append,
+            messages.CellAdopt: self.holder.handle_adoption,
             messages.CellReply: self.cell_leader.handle_log_reply,
             messages.CellClosed: self.holder.handle_closed,
             messages.CellReport: self._route_message,

@@ -189,6 +189,14 @@ class CellAppend(AttemptMessage, tag=34):
     entry_hash: bytes
 
 
+class CellAdopt(AttemptMessage, tag=37):
+    """An Accept of the first `length` entries, which the receiver has from an earlier ballot."""
+
+    ballot: Ballot
+    length: Natural
+    log_hash: bytes
+
+
 class CellReply(AttemptMessage, tag=21):
     reply: Reply
 

@@ -61,6 +61,10 @@ def compute_entry_hash(encoded_entry: bytes) -> bytes:
     return hashlib.sha256(encoded_entry).digest()[:16]
 
 
+def compute_log_hash(entries: tuple[bytes, ...]) -> bytes:
+    return compute_entry_hash(encode_value(entries))
+
+
 def get_vote_id(vote_digest: bytes) -> VoteId:
     return vote_digest[:8]
 

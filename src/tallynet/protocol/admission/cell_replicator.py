@@ -12,10 +12,18 @@ from tallynet.protocol.admission.cell_log import (
     CellState,
     check_entries,
     compute_entry_hash,
+    compute_log_hash,
 )
 from tallynet.protocol.context import Context, Retries
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import CellAppend, CellClosed, CellReply, CellRequest, Message
+from tallynet.protocol.messages import (
+    CellAdopt,
+    CellAppend,
+    CellClosed,
+    CellReply,
+    CellRequest,
+    Message,
+)
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.serialization import encode_value
@@ -43,7 +51,7 @@ class CellReplicator:
         self._applied_length = 0
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._retries = Retries(context)
-        self._append_time = -math.inf
+        self._progress_time = -math.inf  # of the last broadcast, or the last reply with news
 
     @property
     def is_blocked(self) -> bool:
@@ -89,7 +97,11 @@ class CellReplicator:
             self._ballots.handle_preemption(leader.higher_ballot)
             self.stop_leading()
         else:
-            self._lengths[sender] = reply.length
+            previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
+            if reply.length > previous_length:
+                self._progress_time = context.now
+            else:  # the holder lacks the entries before those of the request
+                self._repeat_request(leader, sender)
             self._check_quorums(leader)
 
     def check_timeouts(self) -> None:
@@ -100,18 +112,21 @@ class CellReplicator:
                 self._start_ballot()
             return
         self._check_quorums(leader)
-        if context.now < self._append_time + context.timing.retry_delay_seconds:
+        # While replies arrive, the other requests may still be queued on the uplink.
+        if context.now >= self._progress_time + context.timing.retry_delay_seconds:
+            for holder in self._cell.holders:
+                self._repeat_request(leader, holder)
+
+    def _repeat_request(self, leader: Leader, holder: int) -> None:
+        context, length = self._context, self._lengths.get(holder)
+        if length == len(leader.entries) or not context.detector.watch_peer(holder):
             return
-        for holder in self._cell.holders:
-            length = self._lengths.get(holder)
-            if length == len(leader.entries) or not context.detector.watch_peer(holder):
-                continue
-            if self._retries.claim_send(holder, holder):
-                request: Request = leader.prepare
-                if leader.entries:
-                    context.count_mark(Mark.CELL_LOG_RESENT)
-                    request = leader.build_accept(length or 0)
-                context.send_message(holder, CellRequest(self._height, request))
+        if self._retries.claim_send(holder, holder):
+            request: Request = leader.prepare
+            if leader.entries:
+                context.count_mark(Mark.CELL_LOG_RESENT)
+                request = leader.build_accept(length or 0)
+            context.send_message(holder, CellRequest(self._height, request))
 
     def _start_ballot(self) -> None:
         state = self._acceptor.state
@@ -123,7 +138,7 @@ class CellReplicator:
         self._send_to_holders(CellRequest(self._height, request), self._cell.rule.members - skipped)
 
     def _send_to_holders(self, message: Message, holders: PeerSet) -> None:
-        self._append_time = self._context.now
+        self._progress_time = self._context.now
         for holder in self._cell.holders:  # strongest first
             if holder in holders and self._context.detector.watch_peer(holder):
                 self._context.send_message(holder, message)
@@ -134,7 +149,9 @@ class CellReplicator:
             self.proposed = CellState(leader.entries)
             if leader.entries:
                 self._context.count_mark(Mark.CELL_LOG_ADOPTED)
-                self._broadcast_request(leader.build_accept(0))
+                log_hash = compute_log_hash(leader.entries)
+                message = CellAdopt(self._height, leader.ballot, len(leader.entries), log_hash)
+                self._send_to_holders(message, self._cell.rule.members)
         if leader.commit_length <= self._applied_length:
             return
         added: Admissions = {}

@@ -11,12 +11,14 @@ from tallynet.protocol.admission.cell_log import (
     check_entries,
     compute_coverage,
     compute_entry_hash,
+    compute_log_hash,
 )
 from tallynet.protocol.admission.vote_store import VoteStore
 from tallynet.protocol.chain.decision import Final
 from tallynet.protocol.context import Context
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import (
+    CellAdopt,
     CellAppend,
     CellClosed,
     CellReply,
@@ -93,6 +95,14 @@ class Holder:
             self.handle_request(sender, CellRequest(self._height, accept))
         else:
             self._context.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+
+    def handle_adoption(self, sender: int, message: CellAdopt) -> None:
+        """If the log differs, the reply has length 0, and the leader sends its log in full."""
+        entries = self._acceptor.state.log.entries[: message.length]
+        if compute_log_hash(entries) != message.log_hash:
+            self._context.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+            entries = ()
+        self.handle_request(sender, CellRequest(self._height, Accept(message.ballot, 0, entries)))
 
     def handle_closed(self, sender: int, message: CellClosed) -> None:
         log = self._acceptor.state.log
