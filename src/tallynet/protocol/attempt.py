@@ -130,6 +130,8 @@ class Attempt:
         self.cell_leader.warm_up()
         self._proposer.warm_up()
         leader = next(self.cell.iterate_leaders(epoch.height))
+        if index not in epoch.layout.reachable:  # otherwise the cell does not wait for its vote
+            self._context.detector.send_ping(leader)
         peers = [leader, self._disperser.delegates.get(index, index)]
         if leader == index:
             peers.append(next(self._router.iterate_candidates(1, self.cell.index)))

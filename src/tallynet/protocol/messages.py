@@ -216,7 +216,8 @@ class CellReport(AttemptMessage, tag=23):
     is_voting: bool  # whether any peer is known to have a vote for this round
     admitted: PeerSet
     unreachable: PeerSet
-    is_waiting: bool  # for a reachable voter, or for a vote that is being carried over
+    returned_count: Natural  # of the other voters, those that were unreachable a moment ago
+    is_waiting: bool  # for a voter that may be reachable, or for a vote that is being carried over
     is_blocked: bool  # too few holders are reachable to commit
     coverage: Natural | None  # of the closed set, once there is one
     nonces: Nonces

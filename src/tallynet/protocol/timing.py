@@ -28,7 +28,7 @@ class Timing:
     warm_up_delay_seconds: float = 1.0
     # How long data that is probably in transit is awaited before it is requested.
     pull_delay_seconds: float = 1.5
-    # How long no peer may have become reachable before the proposer closes the cells early.
+    # How long a cell waits for suspected voters after voting has begun, or after one has returned.
     close_delay_seconds: float = 2.0
     # The minimum time between two ballots that only poll the fleet.
     poll_interval_seconds: float = 1.0

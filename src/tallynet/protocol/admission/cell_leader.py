@@ -65,12 +65,16 @@ class CellLeader:
         self._freshness_requests: dict[int, tuple[int, float]] = {}  # peer -> (nonce, expiry)
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
-        self._is_voting = False
+        self._voting_time = math.inf  # when this peer first learned of a vote
         self._is_leading = False
         self._should_close = False
         self._batch_time = math.inf
         self._last_report: CellReport | None = None
         self._last_progress: ProgressReport | None = None
+
+    @property
+    def _is_voting(self) -> bool:
+        return self._voting_time < math.inf
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -131,7 +135,7 @@ class CellLeader:
         if not self._is_leading:
             self._last_report = None
             self._take_role(is_voting=True)
-        self._is_voting = True
+        self._voting_time = min(self._voting_time, self._context.now)
         if self._is_leading:  # this peer's own reports may go to another proposer
             send_answer(self._context, route, replace(self._build_report(), is_answer=True))
         self._propose_entry()
@@ -174,7 +178,7 @@ class CellLeader:
         context = self._context
         self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
         if is_voting and not self._is_voting:
-            self._is_voting = True
+            self._voting_time = context.now
             context.schedule_check(context.now)
         context.schedule_tick()
 
@@ -192,16 +196,17 @@ class CellLeader:
             return
         durable = self._tracker.durable
         batch = {voter: durable[voter] for voter in sorted(durable.keys() - proposed.admissions)}
-        is_complete = len(proposed.admissions) + len(batch) == len(self._cell.voters)
-        is_close = is_complete or (
+        missing_count = len(self._cell.voters) - len(proposed.admissions) - len(batch)
+        is_close = not missing_count or (
             self._should_close and not self._carry.is_pending(proposed.admissions)
         )
         if batch:
-            self._batch_time = min(
-                self._batch_time, context.now + context.timing.batch_delay_seconds
-            )
+            suspected = self._cell.voters & context.detector.suspected
+            absent_count = sum(v not in batch and v not in proposed.admissions for v in suspected)
+            delay = context.timing.batch_delay_seconds if missing_count > absent_count else 0
+            self._batch_time = min(self._batch_time, context.now + delay)
         if is_close or (batch and context.wait_until(self._batch_time)):
-            if is_close and not is_complete:
+            if is_close and missing_count:
                 context.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
             self._batch_time = math.inf
             self._log.append_entry(CellEntry(batch, is_close), self._tracker.find_holders(batch))
@@ -229,18 +234,41 @@ class CellLeader:
         admissions, is_closed = self._get_committed()
         admitted = PeerSet.from_indices(admissions)
         unreachable = self._cell.voters & context.detector.suspected
-        is_missing_vote = not self._cell.voters <= admitted | unreachable
+        # A suspected peer is pinged once per `ping_timeout_seconds`, so a heal takes that long to show.
+        returned = context.detector.find_returned_peers(2 * context.timing.ping_timeout_seconds)
         return CellReport(
             height,
             self._cell.index,
             self._is_voting,
             admitted,
             unreachable,
-            is_waiting=not is_closed and (is_missing_vote or self._carry.is_pending(admissions)),
+            returned_count=len(self._cell.voters & returned),
+            is_waiting=self._are_voters_returning()
+            or (not is_closed and self._is_vote_expected(admissions)),
             is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
             coverage=compute_coverage(admissions) if is_closed else None,
             nonces={peer: nonce for peer, (nonce, _) in self._freshness_requests.items()},
             uplinks=dict(self._uplinks),
+        )
+
+    def _are_voters_returning(self) -> bool:
+        """Peers return in groups, to all cells, after a partition or a restart."""
+        returned = self._context.detector.find_returned_peers(
+            self._context.timing.close_delay_seconds
+        )
+        return bool(returned & self._cell.voters)
+
+    def _is_vote_expected(self, admissions: Admissions) -> bool:
+        context, detector, start_time = self._context, self._context.detector, self._voting_time
+        missing = self._cell.voters - PeerSet.from_indices(admissions)
+        if missing - detector.suspected or self._carry.is_pending(admissions):
+            return True
+        # A suspicion from before the voting may be stale, unless a failed dial confirms it. A voter
+        # that the last decision lists as unreachable pings the leader when it returns.
+        members = self._epoch.registry.members
+        return context.now < start_time + context.timing.close_delay_seconds and not all(
+            members[voter].accepts_inbound and detector.has_failed_since(voter, start_time)
+            for voter in missing & self._epoch.layout.reachable
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

@@ -1,8 +1,6 @@
 """The proposer's view of the cells: when to close them, and when an attempt cannot finish."""
 
-import functools
 import math
-import operator
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.admission.cell_log import combine_coverage
@@ -27,10 +25,12 @@ from tallynet.tally.vector import compute_vector_digest
 class Supervisor:
     def __init__(self, context: Context, tallier: Tallier, router: Router) -> None:
         self.admitted = NO_PEERS
+        self.unreachable = NO_PEERS  # by the latest reports
         self.uplinks: Uplinks = {}
         self._context = context
         self._epoch = tallier.epoch
         self._cells = tallier.epoch.layout.cells
+        self._quorum = tallier.epoch.registry.compute_quorum(context.settings)
         self._tallier = tallier
         self._router = router
         self._retries = Retries(context)
@@ -44,10 +44,8 @@ class Supervisor:
         self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
         # When each condition began to hold.
         self._voting_time = self._quorum_time = self._closed_time = math.inf
-        self._arrival_time = -math.inf  # when a cell last began to vote, or a voter returned
         self._progress_time = self._sharing_time = -math.inf
-        self._minority_time = -math.inf  # when less than a quorum was last reachable
-        self._poll_time = -math.inf  # when a poll last found a quorum that the reports deny
+        self._poll_time = math.inf  # since when polls find a quorum that the reports deny
 
     @property
     def is_voting(self) -> bool:
@@ -62,42 +60,38 @@ class Supervisor:
         return self._quorum_time < math.inf
 
     @property
-    def unreachable(self) -> PeerSet:
-        return functools.reduce(
-            operator.or_,
-            [report.unreachable for report in self._reports.values()]
-            + [self._cells[index].voters for index in self._leaderless_cells],
-            NO_PEERS,
-        )
+    def reachable(self) -> PeerSet:
+        return self._epoch.registry.indices - self.unreachable
+
+    @property
+    def is_quorum_reachable(self) -> bool:
+        return len(self.reachable) >= self._quorum
 
     @property
     def needs_poll(self) -> bool:
         """Whether the tally has long been held up by reports of a minority, which may be wrong."""
-        context = self._context
-        return (
-            context.now > self._closed_time + 2 * context.timing.demand_lease_seconds
-            and self._is_minority
+        is_late = (
+            self._context.now > self._closed_time + 2 * self._context.timing.demand_lease_seconds
         )
+        return is_late and not self._is_quorum_stable
 
     @property
-    def _is_minority(self) -> bool:
-        registry = self._epoch.registry
-        reachable_count = len(registry.indices - self.unreachable)
-        return reachable_count < registry.compute_quorum(self._context.settings)
+    def _is_quorum_stable(self) -> bool:
+        """Whether a quorum is reachable without the peers that have just returned."""
+        returned_count = sum(report.returned_count for report in self._reports.values())
+        return len(self.reachable) - returned_count >= self._quorum
 
-    def record_quorum(self) -> None:
-        """Called when a quorum has answered a poll."""
-        if self.needs_poll:
-            self._poll_time = self._context.now
+    def record_poll(self, has_quorum: bool) -> None:
+        is_refuted = has_quorum and self.needs_poll
+        self._poll_time = min(self._poll_time, self._context.now) if is_refuted else math.inf
 
     def handle_report(self, route: Route, report: CellReport) -> None:
         context, index = self._context, report.cell_index
-        voters = report.admitted | PeerSet.from_indices(report.uplinks)
+        voters = report.admitted | report.unreachable | PeerSet.from_indices(report.uplinks)
         if index >= len(self._cells) or not voters <= self._cells[index].voters:
             raise RemoteProtocolError(f"the report does not fit cell {index}")
-        previous, self._reports[index] = self._reports.get(index), report
-        if previous is None or not previous.is_voting or previous.unreachable - report.unreachable:
-            self._arrival_time = context.now
+        self._reports[index] = report
+        self.unreachable = (self.unreachable - self._cells[index].voters) | report.unreachable
         self.admitted |= report.admitted  # committed, so it holds whichever leader reports it
         self.uplinks = self.uplinks | report.uplinks
         self._leaderless_cells.discard(index)
@@ -113,7 +107,7 @@ class Supervisor:
     def handle_unreachable_cell(self, sender: int, message: CellUnreachable) -> None:
         if message.cell_index >= len(self._cells):
             raise RemoteProtocolError(f"cell_index is {message.cell_index}; there are fewer cells")
-        self._leaderless_cells.add(message.cell_index)
+        self._add_leaderless_cell(message.cell_index)
 
     def handle_lost_vote(self, sender: int, message: VoteLost) -> None:
         reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
@@ -162,6 +156,10 @@ class Supervisor:
             return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
         return None
 
+    def _add_leaderless_cell(self, cell_index: int) -> None:
+        self._leaderless_cells.add(cell_index)
+        self.unreachable |= self._cells[cell_index].voters
+
     def _demand_tally(self) -> None:
         """Have the missing outputs requested, and recomputed if their owners are gone.
 
@@ -170,8 +168,6 @@ class Supervisor:
         """
         context, now, unreachable = self._context, self._context.now, self.unreachable
         timing = context.timing
-        if self._is_minority and now > self._poll_time + timing.demand_lease_seconds:
-            self._minority_time = now
         # If a peer of the layout is gone, some output will probably never be pushed.
         delay = 0 if unreachable & self._epoch.layout.reachable else timing.pull_delay_seconds
         if not context.wait_until(self._closed_time + delay):
@@ -184,7 +180,9 @@ class Supervisor:
         )
         if now >= self._sharing_time + interval:
             self._shared, self._sharing_time = unreachable, now
-        is_settled = now >= self._minority_time + 2 * timing.ping_timeout_seconds
+        is_settled = (
+            self._is_quorum_stable or now >= self._poll_time + 2 * timing.ping_timeout_seconds
+        )
         suspicions = self._shared if is_settled else NO_PEERS
         self._tallier.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
 
@@ -196,11 +194,7 @@ class Supervisor:
         is_waiting = len(self._reports) < len(self._cells) or any(
             report.is_waiting for report in self._reports.values()
         )
-        # A leader needs a moment to find out which of its old suspicions still hold, and peers
-        # return in groups, after a partition or a restart.
-        if not is_waiting and context.wait_until(
-            self._arrival_time + context.timing.close_delay_seconds
-        ):
+        if not is_waiting:
             self._should_close = True
         elif context.wait_until(self._quorum_time + context.settings.straggler_timeout_seconds):
             context.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
@@ -224,7 +218,7 @@ class Supervisor:
         for cell in self._cells:
             directive = Directive(height, cell.index, self._should_close, progress)
             if (recipient := self._router.select_recipient(directive)) is None:
-                self._leaderless_cells.add(cell.index)
+                self._add_leaderless_cell(cell.index)
                 continue
             is_needed = is_delayed or (self._should_close and cell.index not in self._coverages)
             key = (cell.index, self._should_close)
@@ -237,10 +231,8 @@ class Supervisor:
                     send_answer(context, route, directive)
 
     def _describe_progress(self) -> Progress:
-        registry, unreachable = self._epoch.registry, self.unreachable
-        quorum = registry.compute_quorum(self._context.settings)
-        reachable_count = len(registry.indices - unreachable)
-        if reachable_count < quorum:
+        reachable_count, quorum = len(self.reachable), self._quorum
+        if not self.is_quorum_reachable:
             reason = f"{reachable_count} peers are reachable; a decision needs {quorum}"
         elif obstacle := self.find_obstacle():
             reason = obstacle[1]
@@ -249,6 +241,6 @@ class Supervisor:
         elif self._should_close:
             reason = f"cells that are still closing: {len(self._cells) - len(self._coverages)}"
         else:
-            missing_count = len(registry.indices - self.admitted - unreachable)
+            missing_count = len(self.reachable - self.admitted)
             reason = self._find_shortfall() or f"reachable peers without a vote: {missing_count}"
         return Progress(len(self.admitted), quorum, reachable_count, reason)

@@ -179,13 +179,14 @@ class Proposer:
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
             self._stable_time, self._is_blocked = math.inf, True
+            self.supervisor.record_poll(has_quorum=False)
             self._ballots.delay_ballot()
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:
             context.count_mark(Mark.DECISION_ADOPTED)
             self._broadcast_request(leader.build_accept(0))
         elif leader.is_prepared and not leader.entries:
-            self.supervisor.record_quorum()
+            self.supervisor.record_poll(has_quorum=True)
             self._wiped |= leader.promised.wiped
             self._is_poll_complete = message.is_complete
             self._confirm_processes(leader.promised.members)
@@ -224,9 +225,8 @@ class Proposer:
             outcome, labels = result
             # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
             # reports that leave less are wrong, and would give the next layout too few holders.
-            reported = epoch.registry.indices - self.supervisor.unreachable
-            if len(reported) >= epoch.registry.compute_quorum(self._context.settings):
-                reachable = reported
+            if self.supervisor.is_quorum_reachable:
+                reachable = self.supervisor.reachable
         elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
             outcome = self._build_bootstrap(reachable)
         elif self._is_poll_complete:

@@ -44,6 +44,7 @@ class FailureDetector:
         self._watches: dict[int, _Watch] = {}
         self._heard_times: dict[int, float] = {}
         self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
+        self._failure_times: dict[int, float] = {}  # when a connection last failed
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
@@ -54,6 +55,15 @@ class FailureDetector:
 
     def was_heard_since(self, peer: int, time: float) -> bool:
         return self._heard_times.get(peer, -math.inf) >= time
+
+    def has_failed_since(self, peer: int, time: float) -> bool:
+        return self._failure_times.get(peer, -math.inf) >= time
+
+    def find_returned_peers(self, seconds: float) -> PeerSet:
+        """Return the reachable peers that were suspected within the last `seconds`."""
+        start_time = self._context.now - seconds
+        peers = (peer for peer, time in self._return_times.items() if time > start_time)
+        return PeerSet.from_indices(peers) - self.suspected
 
     def watch_peer(self, peer: int) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable."""
@@ -145,6 +155,7 @@ class FailureDetector:
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
     def handle_connection_failure(self, peer: int) -> None:
+        self._failure_times[peer] = self._context.now
         if peer != self._context.index and peer not in self.suspected:
             self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             self._watches.pop(peer, None)  # the next watch pings at once
