@@ -64,13 +64,18 @@ class Cell:
         )
 
     def iterate_leaders(self, height: int) -> Iterator[int]:
+        """Yield every voter: two strong holders, then strong ones and the others in turn.
+
+        The others do not rotate, since the last of them can be thin.
+        """
         offset = -1 - height // HEIGHTS_PER_ROTATION
         start = self.strong_count - self.leader_count
         strong = itertools.chain(
             rotate_items(self.holders[start : self.strong_count], offset),
             rotate_items(self.holders[:start], offset),
         )
-        yield from self._alternate_holders(strong, offset)
+        yield from itertools.islice(strong, 1)
+        yield from self._alternate_holders(strong, 0)
         yield from self.other_voters
 
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:

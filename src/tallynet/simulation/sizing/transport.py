@@ -168,9 +168,12 @@ class Transport:
         traffic.last_time = delivery_time
         if sender._index in self._use_times:
             self._use_times[sender._index] = now
-        self._scheduler.call_later(
-            delivery_time - now, self._receiver.receive_frame, sender._index, messages
-        )
+        self._scheduler.call_later(delivery_time - now, self._deliver_frame, sender, messages)
+
+    def _deliver_frame(self, sender: "Transport", messages: list[Message]) -> None:
+        """No frame follows the reset of its connection."""
+        if sender.is_running or sender._index in self._use_times:
+            self._receiver.receive_frame(sender._index, messages)
 
     def _finish_handshake(self, remote: "Transport") -> None:
         for local, other in ((self, remote), (remote, self)):
