@@ -63,6 +63,7 @@ class CellLeader:
         self._requests = RoleRequests(context)
         self._retries = Retries(context)
         self._freshness_requests: dict[int, tuple[int, float]] = {}  # peer -> (nonce, expiry)
+        self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
         self._voting_time = math.inf  # when this peer first learned of a vote
@@ -234,29 +235,33 @@ class CellLeader:
         admissions, is_closed = self._get_committed()
         admitted = PeerSet.from_indices(admissions)
         unreachable = self._cell.voters & context.detector.suspected
-        # A suspected peer is pinged once per `ping_timeout_seconds`, so a heal takes that long to show.
-        returned = context.detector.find_returned_peers(2 * context.timing.ping_timeout_seconds)
+        self._absence_times |= dict.fromkeys(unreachable, context.now)
+        # Peers return in groups after a partition or a restart, so a closed cell waits too.
+        is_waiting = self._count_returned_voters(context.timing.close_delay_seconds) > 0 or (
+            not is_closed and self._is_vote_expected(admissions)
+        )
         return CellReport(
             height,
             self._cell.index,
             self._is_voting,
             admitted,
             unreachable,
-            returned_count=len(self._cell.voters & returned),
-            is_waiting=self._are_voters_returning()
-            or (not is_closed and self._is_vote_expected(admissions)),
+            # A suspected peer is pinged once per `ping_timeout_seconds`, so a heal shows gradually.
+            returned_count=self._count_returned_voters(2 * context.timing.ping_timeout_seconds),
+            is_waiting=is_waiting,
             is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
             coverage=compute_coverage(admissions) if is_closed else None,
             nonces={peer: nonce for peer, (nonce, _) in self._freshness_requests.items()},
             uplinks=dict(self._uplinks),
         )
 
-    def _are_voters_returning(self) -> bool:
-        """Peers return in groups, to all cells, after a partition or a restart."""
-        returned = self._context.detector.find_returned_peers(
-            self._context.timing.close_delay_seconds
+    def _count_returned_voters(self, seconds: float) -> int:
+        """Count the reachable voters that a report of the last `seconds` listed as unreachable."""
+        start_time, suspected = self._context.now - seconds, self._context.detector.suspected
+        return sum(
+            time > start_time and voter not in suspected
+            for voter, time in self._absence_times.items()
         )
-        return bool(returned & self._cell.voters)
 
     def _is_vote_expected(self, admissions: Admissions) -> bool:
         context, detector, start_time = self._context, self._context.detector, self._voting_time

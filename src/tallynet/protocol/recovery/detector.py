@@ -59,12 +59,6 @@ class FailureDetector:
     def has_failed_since(self, peer: int, time: float) -> bool:
         return self._failure_times.get(peer, -math.inf) >= time
 
-    def find_returned_peers(self, seconds: float) -> PeerSet:
-        """Return the reachable peers that were suspected within the last `seconds`."""
-        start_time = self._context.now - seconds
-        peers = (peer for peer, time in self._return_times.items() if time > start_time)
-        return PeerSet.from_indices(peers) - self.suspected
-
     def watch_peer(self, peer: int) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable."""
         context = self._context
