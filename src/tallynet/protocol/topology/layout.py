@@ -30,7 +30,8 @@ from tallynet.protocol.topology.partition import (
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
 PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
 # Strong peers that are tried for a lost relay before arbitrary holders, whose links are slower.
-RELAY_SUBSTITUTE_COUNT = 4
+# With 4, a loss of 30% of 1,000 peers puts some relay on a slow link in one case of three.
+RELAY_SUBSTITUTE_COUNT = 8
 # A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
 FALLBACK_CANDIDATE_COUNT = 64
 SOURCE_ROTATION_SECONDS = 120
