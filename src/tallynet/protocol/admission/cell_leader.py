@@ -173,6 +173,8 @@ class CellLeader:
                 self._log.confirm_ballot(sorted(holders))
                 self._carry.request_votes(self._log.proposed.admissions)
                 self._propose_entry()
+            elif not (is_closed or self._should_close):  # phase 1 is slow on new connections
+                self._carry.request_votes(self._log.committed.admissions)
         self._send_report()
 
     def _take_role(self, is_voting: bool) -> None:

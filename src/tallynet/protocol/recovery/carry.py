@@ -54,17 +54,18 @@ class CarryTracker:
         context, detector = self._context, self._context.detector
         self._start_time = min(self._start_time, context.now)
         has_waited = context.now >= self._start_time + context.timing.retry_delay_seconds
+        reachable = self._epoch.layout.reachable
         for voter in self._cell.voters:
             if voter in admitted or voter in self._without_vote:
                 continue
             if (announcement := self._tracker.announced.get(voter)) is not None:
                 if detector.watch_peer(announcement[1]):
                     continue
-            elif detector.watch_peer(voter) and not has_waited:
+            elif detector.watch_peer(voter) and voter in reachable and not has_waited:
                 continue
             carrier = detector.select_peer(self._cell.iterate_holders(voter))
             if carrier is not None and self._retries.claim_send(voter, carrier):
-                unreachable = self._epoch.registry.indices - self._epoch.layout.reachable
+                unreachable = self._epoch.registry.indices - reachable
                 context.send_message(carrier, CarryRequest(self._epoch.height, voter, unreachable))
 
     def handle_reply(self, sender: int, reply: CarryReply) -> None:
