@@ -32,7 +32,8 @@ class Timing:
     close_delay_seconds: float = 2.0
     # The minimum time between two ballots that only poll the fleet.
     poll_interval_seconds: float = 1.0
-    # How long a reason to abort must hold while a quorum is reachable.
+    # How long a reason to abort must hold while a quorum is reachable. For a cell that cannot
+    # commit, half of it suffices unless voters are returning.
     abort_timeout_seconds: float = 6.0
     # The bootstrap decision waits for absent peers until none has arrived for this long.
     bootstrap_timeout_seconds: float = 10.0

@@ -76,10 +76,13 @@ class Supervisor:
         return is_late and not self._is_quorum_stable
 
     @property
+    def returned_count(self) -> int:
+        return sum(report.returned_count for report in self._reports.values())
+
+    @property
     def _is_quorum_stable(self) -> bool:
         """Whether a quorum is reachable without the peers that have just returned."""
-        returned_count = sum(report.returned_count for report in self._reports.values())
-        return len(self.reachable) - returned_count >= self._quorum
+        return len(self.reachable) - self.returned_count >= self._quorum
 
     def record_poll(self, has_quorum: bool) -> None:
         is_refuted = has_quorum and self.needs_poll

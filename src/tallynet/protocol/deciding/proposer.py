@@ -258,7 +258,12 @@ class Proposer:
         cause = self.supervisor.find_obstacle() or self._find_cause_to_renew(leader)
         if cause is None:
             self._stable_time = math.inf
-        elif self._is_stable(leader.promised.members, self._context.timing.abort_timeout_seconds):
+            return None
+        timeout = self._context.timing.abort_timeout_seconds
+        # A cell's report lags behind a heal, but then some leader reports returned voters.
+        if cause[0] is Mark.ABORTED_FOR_CELL and not self.supervisor.returned_count:
+            timeout /= 2
+        if self._is_stable(leader.promised.members, timeout):
             self._context.count_mark(cause[0])
             return Abort(cause[1])
         return None
