@@ -125,15 +125,27 @@ def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
     assert {sum(map(layout.is_relay, cell.voters)) for cell in layout.cells} == {20, 21}
 
 
+@pytest.mark.parametrize("height", [2, 16, 100])
+def test_first_backup_leader_is_fast_and_the_next_ones_are_not_thin(height):
+    registry = build_registry(1_000)
+    lost_leader = next(build_layout(registry).cells[0].iterate_leaders(height))
+    cell = build_layout(registry, [lost_leader]).cells[0]
+    uplinks = [registry.members[peer].uplink_kbps for peer in cell.iterate_leaders(height)]
+    assert registry.members[cell.holders[-1]].uplink_kbps == 256
+    assert uplinks[:2] == [5_000, 5_000] and min(uplinks[:20]) == 1_000
+
+
 def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     registry = build_registry(1_000)
     layout = build_layout(registry)
-    candidates = [list(islice(layout.iterate_node_candidates(node), 1, 5)) for node in range(166)]
+    candidates = [list(islice(layout.iterate_node_candidates(node), 1, 9)) for node in range(166)]
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
     assert not any(layout.is_relay(peers[0]) for peers in candidates)
     assert next(layout.iterate_proposers(2)) not in substitutes
-    assert [max(Counter(peers).values()) for peers in zip(*candidates, strict=True)] == [2, 1, 1, 1]
+    assert [max(Counter(peers).values()) for peers in zip(*candidates, strict=True)] == [2] + [
+        1
+    ] * 7
 
 
 def test_cell_without_replacements_shrinks_to_its_minimum():

@@ -6,12 +6,14 @@ import pytest
 
 from tallynet.protocol import messages
 from tallynet.protocol.admission.cell_log import get_vote_id
+from tallynet.protocol.marks import Mark
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
+    TIMEOUT_SECONDS,
     admit_votes,
     get_status,
     join_peers,
@@ -119,3 +121,31 @@ def test_vote_is_carried_over_if_its_holders_return_before_the_close():
     start_peers(simulation, absent_holders)
 
     assert sleeper in run_round(simulation, list_running_peers(simulation)).counted
+
+
+def block_cell_after_one_vote(timing):
+    """Return a simulation in which the only voter, and most of the other cell, have stopped."""
+    simulation = start_network(10, timing, holders_per_cell=5)
+    voter_cell, blocked_cell = simulation.chain.epoch.layout.cells
+    admit_votes(simulation, voter_cell.holders[:1])
+    simulation.stop_peers(voter_cell.holders[:1] + blocked_cell.holders[:3])
+    return simulation
+
+
+def test_blocked_cell_needs_half_of_the_abort_timeout_if_no_voter_returns():
+    simulation = block_cell_after_one_vote(Timing(abort_timeout_seconds=100))
+    simulation.scheduler.advance_time(50)
+    assert list_abort_reasons(simulation) == []
+    simulation.scheduler.advance_time(40)
+    assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
+
+
+def test_vote_of_an_absent_voter_is_carried_before_phase_1_has_ended():
+    simulation = block_cell_after_one_vote(FIXED_RATES)
+    simulation.wait_until(
+        lambda: simulation.count_marks()[Mark.ABORTED_FOR_CELL], TIMEOUT_SECONDS, "the abort"
+    )
+    simulation.network.lost_types.add(messages.CellReply)
+    submit_votes(simulation, list_running_peers(simulation))
+    simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
+    assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1

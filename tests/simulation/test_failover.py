@@ -6,7 +6,7 @@ import math
 import pytest
 from msgspec import structs
 
-from tallynet.consensus.messages import NO_BALLOT, Ballot, Prepare
+from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import messages
 from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
@@ -19,6 +19,7 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    admit_votes,
     count_sent_messages,
     get_status,
     list_running_peers,
@@ -171,3 +172,55 @@ def test_message_whose_destination_keeps_changing_waits_for_its_timer():
     retries = Retries(start_network(1).nodes[0].process.peer._context)
     sent_count = sum(retries.claim_send("key", peer) for peer in range(100))
     assert sent_count == 1 + MAX_REDIRECTION_COUNT
+
+
+def record_entry_recipients(simulation):
+    """Return a list to which each recipient of complete cell log entries is appended."""
+    recipients = []
+
+    def record_frame(_, destination, frame):
+        requests = [item.request for item in frame if isinstance(item, messages.CellRequest)]
+        recipients.extend(destination for r in requests if isinstance(r, Accept) and r.entries)
+
+    simulation.hooks.on_send.append(record_frame)
+    return recipients
+
+
+def test_new_cell_leader_sends_its_log_only_to_the_holder_that_lacks_it():
+    simulation = start_network(24, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    leader, backup, *_, lagging_holder = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    cut = Cut(PeerSet.from_indices([leader]), PeerSet.from_indices([lagging_holder]))
+    simulation.network.cuts.append(cut)
+    admit_votes(simulation, [leader, backup])
+    simulation.scheduler.advance_time(1)
+    recipients = record_entry_recipients(simulation)
+    simulation.stop_peers([leader])
+    simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
+
+    assert recipients == [lagging_holder]
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 24
+
+
+def test_cell_leader_repeats_no_entry_while_replies_arrive():
+    timing = Timing(ping_timeout_seconds=60, measurement_interval_seconds=0)
+    simulation = start_network(8, timing)
+    epoch = simulation.chain.epoch
+    leader, *holders = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    source = PeerSet.from_indices([leader])
+    cuts = [Cut(source, PeerSet.from_indices([peer]), is_buffering=True) for peer in holders]
+
+    def delay_entry(_, destination, frame):
+        if any(isinstance(message, messages.CellAppend) for message in frame):
+            simulation.network.cuts.append(cuts[holders.index(destination)])
+
+    simulation.hooks.on_send.append(delay_entry)
+    recipients = record_entry_recipients(simulation)
+    submit_votes(simulation, [leader])
+    simulation.wait_until(lambda: simulation.network.cuts, TIMEOUT_SECONDS, "the first entry")
+    for cut in cuts:  # like an uplink that sends one message per second
+        simulation.scheduler.advance_time(1)
+        simulation.network.remove_cut(cut)
+
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    assert recipients == []

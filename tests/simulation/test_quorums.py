@@ -6,6 +6,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import messages
 from tallynet.protocol.closing.supervisor import Supervisor
 from tallynet.protocol.messages import FragmentsRequest, TaskRequest, TaskResult
+from tallynet.protocol.timing import Timing
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -20,10 +21,6 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
-)
-
-KNOWN_EXCESS = pytest.mark.xfail(
-    strict=True, reason="1,495 requests after the heal; see journal/failure-detection.md"
 )
 
 
@@ -79,7 +76,8 @@ def test_tally_is_recomputed_if_a_poll_refutes_the_reports_of_a_minority(monkeyp
     admit_votes(simulation, range(10))
     simulation.stop_peers([victim])
     suspected = PeerSet.from_indices(layout.ranked[-5:])
-    monkeypatch.setattr(Supervisor, "unreachable", suspected | PeerSet.from_indices([victim]))
+    unreachable = property(lambda _: suspected | PeerSet.from_indices([victim]), lambda *_: None)
+    monkeypatch.setattr(Supervisor, "unreachable", unreachable, raising=False)
     simulation.scheduler.advance_time(30)
     simulation.network.lost_types.clear()
 
@@ -109,7 +107,7 @@ def test_round_with_its_votes_but_too_few_acceptors_says_so():
     assert get_status(simulation, 9).progress.reason == "5 peers are reachable; a decision needs 6"
 
 
-@pytest.mark.parametrize("seed", [0, pytest.param(1, marks=KNOWN_EXCESS), 2])
+@pytest.mark.parametrize("seed", range(3))
 def test_sides_without_a_quorum_ask_for_no_substitute(seed):
     simulation = start_network(96, FIXED_RATES, seed, holders_per_cell=24)
     simulation.network.lost_types.add(TaskResult)
@@ -129,3 +127,54 @@ def test_sides_without_a_quorum_ask_for_no_substitute(seed):
     simulation.network.remove_cut(cut)
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 96
     assert message_counts[FragmentsRequest] <= 48 * 24  # one rebuild of each vote of one side
+
+
+# With it, a round that waits for an absent voter exceeds `TIMEOUT_SECONDS`.
+LONG_CLOSE_DELAY = Timing(close_delay_seconds=200, measurement_interval_seconds=0)
+
+
+def start_network_with_last_voter():
+    simulation = start_network(20, LONG_CLOSE_DELAY, straggler_timeout_seconds=400)
+    return simulation, simulation.chain.epoch.layout.ranked[-1]
+
+
+def test_round_does_not_wait_for_a_voter_that_refuses_connections():
+    simulation, voter = start_network_with_last_voter()
+    simulation.stop_peers([voter])
+    simulation.scheduler.advance_time(5)
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 19
+
+
+def test_round_waits_for_a_silent_voter_only_once_and_again_after_its_return():
+    simulation, voter = start_network_with_last_voter()
+    others = set(simulation.nodes) - {voter}
+    cut = simulation.cut_off_peers([voter])
+    cut.is_buffering = True  # no connection fails
+    submit_votes(simulation, others)
+    simulation.wait_for_round(1, 300)
+    assert run_round(simulation, others).counted.keys() == others
+
+    simulation.scheduler.advance_time(10)
+    cut.frames.clear()
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+    simulation.scheduler.advance_time(3)
+    simulation.network.lost_types.add(messages.Pong)  # the leader's own ping tells it nothing
+    submit_votes(simulation, others)
+    simulation.scheduler.advance_time(3)
+    simulation.network.lost_types.clear()
+    assert simulation.last_final_round == 2
+    assert len(run_round(simulation, [voter]).counted) == 20
+
+
+def test_round_waits_for_a_voter_whose_suspicion_is_older_than_the_voting():
+    simulation, voter = start_network_with_last_voter()
+    process = simulation.nodes[get_status(simulation, voter).cell_leader].process
+    simulation.network.lost_types |= {messages.Ping, messages.Pong}
+    process.report_failure(voter)
+    simulation.scheduler.advance_time(1)
+    submit_votes(simulation, set(simulation.nodes) - {voter})
+    simulation.scheduler.advance_time(3)
+    simulation.network.lost_types.clear()
+    assert simulation.last_final_round == 0
+    assert len(run_round(simulation, [voter]).counted) == 20

@@ -94,6 +94,14 @@ def test_first_frame_waits_for_the_handshake():
     assert recorders[2].frames == [(pytest.approx(1 + 2.5 * 0.04, abs=0.001), 0)]
 
 
+def test_no_frame_is_delivered_after_the_reset_of_its_connection():
+    scheduler, (sender, _), recorders = build_network([MEGABYTE_LINK] * 2)
+    sender.send_frame(1, [Pong(0)], 930, 1.0)
+    sender.stop()
+    scheduler.advance_time(1)
+    assert (recorders[1].frames, recorders[1].failure_times) == ([], [pytest.approx(1.02)])
+
+
 def test_senders_share_the_downlink():
     links = [LinkClass(1, 8_000, 80, 10), MEGABYTE_LINK, MEGABYTE_LINK]
     scheduler, transports, recorders = build_network(links)

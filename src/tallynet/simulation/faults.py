@@ -19,8 +19,7 @@ _MESSAGE_TYPES: list[type] = [
     *(messages.CellAppend, messages.Decided, messages.Directive, messages.HistoryPage),
     *(messages.Receipts, messages.RelayReply, messages.RelayRequest, messages.RestoreRequest),
     *(messages.StoreFragments, messages.TaskResult, messages.Upload, messages.FreshnessReply),
-    messages.CellRequest,
-    messages.CellAdopt,
+    *(messages.CellRequest, messages.CellAdopt),
 ]
 _TRIGGERS: list[type | Table] = [*_MESSAGE_TYPES, *Table]
 _SPLIT_TRIGGERS: list[type] = [messages.Decided, messages.Decided, messages.Admission]

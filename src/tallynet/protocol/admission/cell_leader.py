@@ -163,6 +163,7 @@ class CellLeader:
             first = next(self._cell.iterate_leaders(self._epoch.height))
             if not was_leading and first != context.index:  # a failure is rarely the only one
                 context.detector.ping_peers(self._cell.voters)
+            context.detector.ping_peers(self._cell.voters - self._epoch.layout.reachable)
             for voter in self._cell.holders + self._cell.other_voters:
                 context.detector.watch_peer(voter)
             _, is_closed = self._get_committed()

@@ -70,10 +70,8 @@ class Supervisor:
     @property
     def needs_poll(self) -> bool:
         """Whether the tally has long been held up by reports of a minority, which may be wrong."""
-        is_late = (
-            self._context.now > self._closed_time + 2 * self._context.timing.demand_lease_seconds
-        )
-        return is_late and not self._is_quorum_stable
+        deadline = self._closed_time + 2 * self._context.timing.demand_lease_seconds
+        return self._context.now > deadline and not self._is_quorum_stable
 
     @property
     def returned_count(self) -> int:
