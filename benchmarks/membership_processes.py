@@ -18,13 +18,13 @@ import numpy as np
 
 from tallynet.client import Client, ClientError
 from tallynet.cluster.creation import create_cluster
-from tallynet.cluster.documents import read_document
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
 from tallynet.cluster.launcher import run_cluster
 from tallynet.cluster.processes import build_peer_command, find_peer_processes
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry, build_loopback_roster
 from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.protocol.genesis import Settings
+from tallynet.runtime.documents import read_document
 
 TIMEOUT_SECONDS = 300
 SETTINGS = Settings(probe_count=1_000, class_count=100, straggler_timeout_seconds=TIMEOUT_SECONDS)

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tallynet.audit import MismatchError, audit_round
 from tallynet.client import Client, ExpiredError
-from tallynet.cluster.documents import write_document
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.consensus.peer_set import PeerSet
@@ -17,6 +16,7 @@ from tallynet.protocol.chain.decision import Abort, Decision, compute_tally_dige
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import AbortedAttempt
 from tallynet.protocol.serialization import decode_value, encode_value
+from tallynet.runtime.documents import write_document
 from tallynet.tally.vector import compute_vector_digest
 from tests.cluster.support import (
     CLASS_COUNT,

@@ -8,10 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.client import Client, PeerUnreachableError
-from tallynet.cluster.documents import read_document, write_document
 from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.signing import sign_requests
 from tallynet.runtime.directory import load_peer_directory
+from tallynet.runtime.documents import read_document, write_document
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     TALLYNET_COMMAND,

@@ -37,6 +37,13 @@ def test_invalid_file_is_named(prepare_network, name, edit, expected_message):
         load_peer_directory(peer.path)
 
 
+def test_edited_configuration_may_have_a_byte_order_mark_and_crlf(prepare_network):
+    _, [peer] = prepare_network(1)
+    path = peer.path / "peer.json"
+    path.write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert load_peer_directory(peer.path).config == peer.config
+
+
 def test_missing_directory_is_named(tmp_path):
     with pytest.raises(OperatorError, match=r"cannot read .*peer\.json"):
         load_peer_directory(tmp_path / "missing")

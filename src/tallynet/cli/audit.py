@@ -7,8 +7,8 @@ import click
 from tallynet.audit import audit_round
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, ROUND_NUMBER, SECONDS
 from tallynet.client import Acknowledgement
-from tallynet.cluster.documents import read_document
 from tallynet.cluster.manifest import load_cluster
+from tallynet.runtime.documents import read_document
 
 RESPONSE_TIMEOUT_SECONDS = 20.0
 

@@ -19,13 +19,13 @@ from tallynet.cli.options import (
 )
 from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster, export_cluster
-from tallynet.cluster.documents import encode_document
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
 from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.protocol.genesis import Settings
+from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()
 

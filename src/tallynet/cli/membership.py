@@ -15,7 +15,6 @@ from tallynet.cli.options import (
 )
 from tallynet.client import Client
 from tallynet.cluster import roster
-from tallynet.cluster.documents import read_document, write_document
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
 from tallynet.cluster.ledger import LEDGER_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
@@ -23,6 +22,7 @@ from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.directory import GENESIS_NAME
+from tallynet.runtime.documents import read_document, write_document
 
 
 @click.group()

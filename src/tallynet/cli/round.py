@@ -14,7 +14,7 @@ from tallynet.cli.options import (
     SECONDS,
 )
 from tallynet.client import Client, load_vote
-from tallynet.cluster.documents import encode_document
+from tallynet.runtime.documents import encode_document
 
 
 def add_round_parameters(command: Callable[..., None]) -> Callable[..., None]:

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from tallynet.cluster.documents import stage_directory
 from tallynet.cluster.ledger import Ledger, write_ledger
 from tallynet.cluster.manifest import (
     OPERATOR_KEY_NAME,
@@ -24,7 +23,7 @@ from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, create_peer_directory
-from tallynet.runtime.files import write_new_file
+from tallynet.runtime.files import stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
 
 WRITER_THREAD_COUNT = 16  # the time is spent in fsync

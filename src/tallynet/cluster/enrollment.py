@@ -7,7 +7,6 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from tallynet.cluster.creation import build_peer_config
-from tallynet.cluster.documents import read_document, stage_directory, write_document
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
@@ -21,7 +20,8 @@ from tallynet.runtime.directory import (
     create_peer_directory,
     load_peer_directory,
 )
-from tallynet.runtime.files import sync_directory, write_new_file
+from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.files import stage_directory, sync_directory, write_new_file
 from tallynet.runtime.keys import generate_peer_key
 
 REQUEST_NAME = "request.json"

@@ -7,10 +7,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from tallynet.cluster.documents import read_document, write_document
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
+from tallynet.runtime.documents import read_document, write_document
 
 LEDGER_NAME = "ledger.json"
 

@@ -8,10 +8,10 @@ from typing import Self
 from msgspec import Struct
 
 from tallynet.client import Client, format_api_url
-from tallynet.cluster.documents import read_document, write_document
 from tallynet.cluster.roster import normalize_host
 from tallynet.errors import OperatorError
 from tallynet.runtime.directory import CONFIG_NAME, PeerConfig, load_peer_config
+from tallynet.runtime.documents import read_document, write_document
 
 MANIFEST_NAME = "cluster.json"
 OPERATOR_KEY_NAME = "operator.key"

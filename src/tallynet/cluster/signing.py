@@ -7,7 +7,6 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from tallynet.cluster.creation import build_member
-from tallynet.cluster.documents import read_document
 from tallynet.cluster.enrollment import Certificates, JoinRequest
 from tallynet.cluster.ledger import update_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
@@ -15,6 +14,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.directory import GENESIS_NAME
+from tallynet.runtime.documents import read_document
 
 
 def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificates:

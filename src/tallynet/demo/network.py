@@ -8,7 +8,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallynet.cluster.creation import create_cluster
-from tallynet.cluster.documents import write_document
 from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.demo.phone import TIMEOUT_SECONDS
@@ -18,6 +17,7 @@ from tallynet.errors import OperatorError
 from tallynet.learning.synthetic import LANGUAGE_NAMES, assign_language
 from tallynet.learning.task import Task
 from tallynet.runtime.directory import CONFIG_NAME, load_peer_config
+from tallynet.runtime.documents import write_document
 
 MINORITY_HOST = "127.0.0.2"  # of the peers that a partition cuts off
 # Below the ephemeral range, so that no outbound connection takes a port before its peer listens.

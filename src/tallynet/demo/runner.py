@@ -9,7 +9,6 @@ from operator import attrgetter
 from pathlib import Path
 
 from tallynet.client import Acknowledgement
-from tallynet.cluster.documents import encode_document
 from tallynet.cluster.launcher import StartProgress, run_cluster
 from tallynet.cluster.manifest import LOGS_NAME, Cluster
 from tallynet.cluster.preflight import check_memory
@@ -24,6 +23,7 @@ from tallynet.errors import OperatorError
 from tallynet.learning.evaluation import generate_global_test
 from tallynet.learning.synthetic import SyntheticCorpus
 from tallynet.report.results import FaultSummary, Report
+from tallynet.runtime.documents import encode_document
 
 MEMORY_BYTES_PER_LEARNER = 48 * 2**20
 

@@ -8,9 +8,9 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from tallynet.cluster.documents import replace_file
 from tallynet.errors import OperatorError
 from tallynet.learning.learner import Learner
+from tallynet.runtime.files import replace_file
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."

@@ -4,9 +4,9 @@ from pathlib import Path
 
 import jinja2
 
-from tallynet.cluster.documents import encode_document
 from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
+from tallynet.runtime.documents import encode_document
 
 TEST_LABELS = {
     "global": "Global text",

@@ -3,10 +3,10 @@
 import contextlib
 import fcntl
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
@@ -16,6 +16,7 @@ from tallynet.protocol.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.membership.signatures import verify_change
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
+from tallynet.runtime.documents import encode_document, parse_file, read_document
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
 from tallynet.runtime.keys import derive_peer_public_key
 
@@ -25,8 +26,6 @@ KEY_NAME = "peer.key"
 GENESIS_NAME = "genesis.msgpack"
 CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
-
-_Parsed = TypeVar("_Parsed")
 
 
 class PeerConfig(Struct, frozen=True, kw_only=True):
@@ -72,21 +71,27 @@ def create_peer_directory(
     write_new_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
     write_new_file(path / KEY_NAME, private_key)
     write_new_file(path / GENESIS_NAME, msgspec.msgpack.encode(genesis), mode=0o644)
-    write_new_file(path / CONFIG_NAME, msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+    write_new_file(path / CONFIG_NAME, encode_document(config))
     for directory in (state_path, path, path.parent):
         sync_directory(directory)
 
 
 def load_peer_config(path: Path) -> PeerConfig:
     """Read only the configuration of the peer directory `path`."""
-    return _parse_file(path / CONFIG_NAME, _parse_config)
+    config_path = path / CONFIG_NAME
+    if (version := read_document(config_path, _Versioned).format_version) != CONFIG_FORMAT_VERSION:
+        raise OperatorError(
+            f"cannot use {config_path}: format_version is {version}; "
+            f"this release of tallynet reads {CONFIG_FORMAT_VERSION}"
+        )
+    return read_document(config_path, PeerConfig)
 
 
 def load_peer_directory(path: Path) -> PeerDirectory:
     """Read the top of the peer directory `path`, and check that its files belong together."""
     config = load_peer_config(path)
-    genesis = _parse_file(path / GENESIS_NAME, msgspec.msgpack.Decoder(Genesis).decode)
-    private_key, public_key = _parse_file(
+    genesis = parse_file(path / GENESIS_NAME, msgspec.msgpack.Decoder(Genesis).decode)
+    private_key, public_key = parse_file(
         path / KEY_NAME, lambda key: (key, derive_peer_public_key(key))
     )
     member, genesis_digest = config.member, genesis.compute_digest()
@@ -101,9 +106,7 @@ def load_peer_directory(path: Path) -> PeerDirectory:
         )
     contacts: tuple[Member, ...] = ()
     if (path / CONTACTS_NAME).exists():
-        contacts = _parse_file(
-            path / CONTACTS_NAME, msgspec.json.Decoder(tuple[Member, ...]).decode
-        )
+        contacts = read_document(path / CONTACTS_NAME, tuple[Member, ...])
     other_contacts = tuple(contact for contact in contacts if contact.index != member.index)
     return PeerDirectory(path, config, private_key, genesis, genesis_digest, other_contacts)
 
@@ -124,21 +127,3 @@ def lock_peer_directory(path: Path) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
-
-
-def _parse_config(content: bytes) -> PeerConfig:
-    version = msgspec.json.decode(content, type=_Versioned).format_version
-    if version != CONFIG_FORMAT_VERSION:
-        raise ValueError(
-            f"format_version is {version}; this release of tallynet reads {CONFIG_FORMAT_VERSION}"
-        )
-    return msgspec.json.decode(content, type=PeerConfig)
-
-
-def _parse_file(path: Path, parse: Callable[[bytes], _Parsed]) -> _Parsed:
-    try:
-        return parse(path.read_bytes())
-    except OSError as error:
-        raise OperatorError(f"cannot read {path}: {error.strerror}") from error
-    except (ValueError, msgspec.DecodeError) as error:
-        raise OperatorError(f"cannot use {path}: {error}") from error
