@@ -84,6 +84,7 @@ def test_phones_without_an_address_may_use_equal_api_ports(read_text):
         (CLEAN.replace("yes", "maybe"), "row 3: outbound_only is 'maybe'"),
         (CLEAN.replace("日本語", "x" * 65), "row 2: cohort is 'xxx"),
         (CLEAN.replace("日本語", "\x1b[2J"), "no control characters"),
+        (CLEAN.replace("日本語", "Português"), "row 3: cohort is 'português', and row 2 has 'Port"),
         (HEADER + "a,1,2\nA,1,3", "row 3: port 1 on host a duplicates port in row 2"),
         (HEADER + "127.0.0.2,1,2\n127.0.0.3,1,2", "row 3: api_port 2 on host 127.0.0.3 duplicates"),
         (HEADER + "127.0.0.1,1,1", "row 2: port 1 on host 127.0.0.1 duplicates api_port in row 2"),

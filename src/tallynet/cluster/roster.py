@@ -138,6 +138,7 @@ def _parse_roster(text: str) -> list[RosterEntry]:
     if not entries:
         raise RosterError(f"no peer is listed below the header in row {header_number}")
     _validate_unique_addresses(entries)
+    _validate_cohort_spellings(entries)
     return list(entries.values())
 
 
@@ -205,6 +206,19 @@ def _parse_integer(column: str, text: str) -> int:
             f"{column} is {text!r}; expected a whole number without a sign, separator or unit"
         )
     return int(match[1])
+
+
+def _validate_cohort_spellings(entries: Mapping[int, RosterEntry]) -> None:
+    """A second spelling would be another cohort, which `cohort_minimum_percent` would wait for."""
+    first_rows: dict[str, int] = {}
+    for row_number, entry in entries.items():
+        key = unicodedata.normalize("NFKC", entry.cohort).casefold()
+        first_row = first_rows.setdefault(key, row_number)
+        if entry.cohort != entries[first_row].cohort:
+            raise RosterError(
+                f"row {row_number}: cohort is {entry.cohort!r}, and row {first_row} has "
+                f"{entries[first_row].cohort!r}; expected one spelling, or distinct names"
+            )
 
 
 def _validate_unique_addresses(entries: Mapping[int, RosterEntry]) -> None:
