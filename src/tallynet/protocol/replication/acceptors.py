@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -54,6 +55,12 @@ class DurableAcceptor:
         self._context.disk.call_after_sync(lambda: send_reply(reply))
 
 
+class _VerifiedEntry(NamedTuple):
+    entry: bytes
+    proposal: Proposal
+    labels: Vector | None
+
+
 class FleetAcceptor(DurableAcceptor):
     """Accepts only a valid decision, whoever proposes it."""
 
@@ -62,8 +69,7 @@ class FleetAcceptor(DurableAcceptor):
     ) -> None:
         super().__init__(context, epoch, freshness, FLEET_LOG)
         self._labels = labels
-        self._verified: tuple[Proposal, Vector | None] | None = None
-        self._verified_entry: bytes | None = None
+        self._verified: _VerifiedEntry | None = None
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         callback = partial(self._answer_request, request, send_reply)
@@ -84,10 +90,9 @@ class FleetAcceptor(DurableAcceptor):
         """Return whether `entry` is valid. If so, keep it for `find_proposal`."""
         try:
             # Bytes are compared: equal proposals can order a map differently, and so hash apart.
-            if entry != self._verified_entry:
+            if self._verified is None or entry != self._verified.entry:
                 proposal = decode_value(entry, Proposal)
-                self._verified = (proposal, self._verify_proposal(proposal))
-                self._verified_entry = entry
+                self._verified = _VerifiedEntry(entry, proposal, self._verify_proposal(proposal))
         except (msgspec.DecodeError, RemoteProtocolError):
             return False
         return True
@@ -96,9 +101,10 @@ class FleetAcceptor(DurableAcceptor):
         """Return the proposal with this hash and its labels, if this peer has seen it."""
         if self._verified is None and self.state.log.entries:
             self.verify_entry(self.state.log.entries[0])
-        if self._verified is None or self._verified[0].decision.compute_hash() != decision_hash:
+        verified = self._verified
+        if verified is None or verified.proposal.decision.compute_hash() != decision_hash:
             return None
-        return self._verified
+        return verified.proposal, verified.labels
 
     def _verify_proposal(self, proposal: Proposal) -> Vector | None:
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
