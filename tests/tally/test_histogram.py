@@ -24,7 +24,7 @@ def test_counts_labels_and_digest_match_the_naive_reference(votes: Vector) -> No
     tally, rows = count_votes(votes, 5), count_naively(votes)
     assert list_rows(tally) == rows
     assert (tally.start, tally.stop, tally.voter_count) == (5, 5 + len(rows), len(votes))
-    assert tally.abstention_count == np.count_nonzero(votes == ABSTAIN)
+    assert tally.counts.sum() == np.count_nonzero(votes != ABSTAIN)
     expected_labels = [max(row, key=lambda e: e[1], default=(ABSTAIN,))[0] for row in rows]
     assert tally.compute_labels().tolist() == expected_labels
     values = [5, len(rows), *map(len, rows), *(e[i] for i in (0, 1) for row in rows for e in row)]

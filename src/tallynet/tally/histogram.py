@@ -41,11 +41,6 @@ class Tally:
         )
 
     @property
-    def abstention_count(self) -> int:
-        """The number of abstentions, summed over all rows."""
-        return (self.stop - self.start) * self.voter_count - int(self.counts.sum())
-
-    @property
     def row_lengths(self) -> IntegerArray:
         """The number of entries in each row."""
         return self.row_offsets[1:] - self.row_offsets[:-1]
