@@ -7,7 +7,7 @@ import sys
 import pytest
 from click.testing import CliRunner
 
-from tallynet.cli.simulate import simulate
+from tallynet.cli.simulate import run_simulations
 from tallynet.simulation.runner import run_seed
 from tests.simulation.seeded_bugs import SEEDED_BUGS, apply_patches
 
@@ -72,7 +72,9 @@ def test_trace_is_equal_in_every_process(seed):
 
 
 def test_command_runs_a_range_on_several_processes():
-    result = CliRunner().invoke(simulate, ["--seed", "5", "--count", "4", "--processes", "2"])
+    result = CliRunner().invoke(
+        run_simulations, ["--seed", "5", "--count", "4", "--processes", "2"]
+    )
 
     assert result.exit_code == 0
     assert "4 seeds, 0 failed" in result.output
@@ -81,7 +83,7 @@ def test_command_runs_a_range_on_several_processes():
 
 def test_command_prints_a_failure_with_its_replay_command():
     with apply_patches(SEEDED_BUGS["acceptor_replies_before_fsync"].patches):
-        result = CliRunner().invoke(simulate, ["--seed", "1"])
+        result = CliRunner().invoke(run_simulations, ["--seed", "1"])
 
     assert result.exit_code == 1
     assert "durability: " in result.output
@@ -89,7 +91,7 @@ def test_command_prints_a_failure_with_its_replay_command():
 
 
 def test_command_refuses_a_trace_of_several_seeds():
-    result = CliRunner().invoke(simulate, ["--count", "2", "--trace"])
+    result = CliRunner().invoke(run_simulations, ["--count", "2", "--trace"])
 
     assert result.exit_code == 2
     assert "--trace needs a single seed" in result.output

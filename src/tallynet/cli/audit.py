@@ -13,7 +13,7 @@ from tallynet.runtime.documents import read_document
 RESPONSE_TIMEOUT_SECONDS = 20.0
 
 
-@click.command()
+@click.command("audit")
 @click.argument("directories", type=EXISTING_DIRECTORY, nargs=-1, required=True)
 @click.option("--round", "round_number", type=ROUND_NUMBER, required=True, help="A final round.")
 @click.option(
@@ -30,7 +30,7 @@ RESPONSE_TIMEOUT_SECONDS = 20.0
     help="Directory with INDEX.npy for each participant.",
 )
 @click.option("--timeout", type=SECONDS, default=10.0, help="Time that a peer has for each answer.")
-def audit(
+def verify_round(
     directories: tuple[Path, ...],
     round_number: int,
     acknowledgement_paths: tuple[Path, ...],

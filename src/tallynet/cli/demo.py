@@ -16,7 +16,7 @@ from tallynet.report.results import Report
 MINIMUM_FAULT_PEER_COUNT = 4
 
 
-@click.command()
+@click.command("demo")
 @click.option("--peers", "peer_count", type=click.IntRange(1, 2000), default=24, help="Phones.")
 @click.option("--rounds", "round_count", type=click.IntRange(1, 100), default=10, help="Rounds.")
 @click.option(
@@ -40,7 +40,7 @@ MINIMUM_FAULT_PEER_COUNT = 4
     type=click.IntRange(min=1),
     help="Cut off 30% of the phones during this round, heal the network after it, and audit it.",
 )
-def demo(
+def run_demo_command(
     peer_count: int,
     round_count: int,
     output_directory: Path,

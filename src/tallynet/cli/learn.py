@@ -30,6 +30,7 @@ from tallynet.learning.task import Task
 from tallynet.learning.text import MARKERS, Vocabulary, read_messages, split_words
 from tallynet.learning.text_task import build_text_task, read_text_task, write_text_task
 from tallynet.learning.training_loop import DEFAULT_TIMEOUT_SECONDS, TrainingLoop
+from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
 from tallynet.tally.vector import ABSTAIN
 
 MODEL_TYPES: dict[str, Callable[..., NextWordModel]] = {"count": CountModel, "neural": NeuralModel}
@@ -63,7 +64,7 @@ def learn() -> None:
 @click.option(
     "--probes",
     "probe_count",
-    type=click.IntRange(1, 1_000_000),
+    type=click.IntRange(1, MAXIMUM_PROBE_COUNT),
     default=PROBE_COUNT,
     help="Maximum number of probes per round.",
 )

@@ -8,15 +8,15 @@ import click
 from tallynet.errors import OperatorError
 
 SUBCOMMANDS = {
-    "audit": "tallynet.cli.audit:audit",
+    "audit": "tallynet.cli.audit:verify_round",
     "cluster": "tallynet.cli.cluster:cluster",
-    "dashboard": "tallynet.cli.dashboard:dashboard",
-    "demo": "tallynet.cli.demo:demo",
+    "dashboard": "tallynet.cli.dashboard:run_dashboard",
+    "demo": "tallynet.cli.demo:run_demo_command",
     "learn": "tallynet.cli.learn:learn",
     "membership": "tallynet.cli.membership:membership",
     "peer": "tallynet.cli.peer:peer",
     "round": "tallynet.cli.round:round_group",
-    "simulate": "tallynet.cli.simulate:simulate",
+    "simulate": "tallynet.cli.simulate:run_simulations",
     "simulate-fleet": "tallynet.cli.simulate_fleet:simulate_fleet_command",
 }
 

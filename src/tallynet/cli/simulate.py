@@ -10,7 +10,7 @@ from tallynet.protocol.marks import Mark
 from tallynet.simulation.runner import RunResult, run_seed, run_seeds
 
 
-@click.command()
+@click.command("simulate")
 @click.option("--seed", "first_seed", type=click.IntRange(min=0), default=0, help="The first seed.")
 @click.option(
     "--count", "seed_count", type=click.IntRange(min=1), default=1, help="The number of seeds."
@@ -24,7 +24,7 @@ from tallynet.simulation.runner import RunResult, run_seed, run_seeds
     help="The number of seeds that run at once.",
 )
 @click.option("--trace", is_flag=True, help="Print every message, fsync and fault of one seed.")
-def simulate(first_seed: int, seed_count: int, process_count: int, trace: bool) -> None:
+def run_simulations(first_seed: int, seed_count: int, process_count: int, trace: bool) -> None:
     """Run the protocol under simulated faults, and check its promises and invariants.
 
     A seed determines a whole run. The exit status is 1 if any seed fails.

@@ -49,7 +49,7 @@ def summarize_rounds(
         for index, phone in phones.items():
             if phone.labels_digest != record.labels_digest:
                 raise OperatorError(
-                    f"phone {index} got labels with digest {phone.labels_digest} in round "
+                    f"phone {index} received labels with digest {phone.labels_digest} in round "
                     f"{record.round}; the record has {record.labels_digest}"
                 )
         accuracies: dict[Method, FleetAccuracy] = {

@@ -222,8 +222,8 @@ class FaultInjector:
         candidates = epoch.layout.iterate_proposers(epoch.height)
         if (cell := epoch.layout.get_cell(node.index)) is not None and self._random.random() < 0.5:
             candidates = cell.iterate_leaders(epoch.height)
-        first, *rivals = list(dict.fromkeys(candidates))[:3]
-        others = PeerSet.from_indices([*rivals[:1], *self._draw_group(node)])
+        first, *backups = list(dict.fromkeys(candidates))[:3]
+        others = PeerSet.from_indices([*backups[:1], *self._draw_group(node)])
         cut = Cut(PeerSet.from_indices([first]), others)
         self._simulation.network.cuts.append(cut)
         self._schedule_cut(cut, self._scenario.max_fault_seconds)
@@ -250,9 +250,9 @@ class FaultInjector:
         trigger, cell = self._random.choice(_SPLIT_TRIGGERS), epoch.layout.get_cell(node.index)
         if cell is not None and trigger is not messages.Decided:
             members, quorum = list(cell.holders), len(cell.holders) // 2 + 1
-        witnesses = self._random.sample(members, quorum)
-        snapshots = {peer: simulation.nodes[peer].storage.copy_contents() for peer in witnesses}
-        cut = self._start_split(set(members).difference(witnesses))
+        acceptors = self._random.sample(members, quorum)
+        snapshots = {peer: simulation.nodes[peer].storage.copy_contents() for peer in acceptors}
+        cut = self._start_split(set(members).difference(acceptors))
 
         def forget_commit(_: Node) -> None:
             if cut in simulation.network.cuts:

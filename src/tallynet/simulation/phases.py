@@ -95,8 +95,8 @@ class Phases:
             self._extend_core()  # a membership change can raise the quorum
             return self._simulation.last_final_round >= round_number
 
-        goal = f"round {round_number} with the core {self._core}"
-        self._simulation.wait_until(is_final, ROUND_TIMEOUT_SECONDS, goal)
+        description = f"round {round_number} with the core {self._core}"
+        self._simulation.wait_until(is_final, ROUND_TIMEOUT_SECONDS, description)
 
     def _extend_core(self) -> None:
         simulation = self._simulation

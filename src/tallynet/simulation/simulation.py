@@ -95,11 +95,13 @@ class Simulation:
             and process.peer.read_decision(len(self.chain.decisions)) is not None
         )
 
-    def wait_until(self, condition: Callable[[], bool], timeout: float, goal: str) -> None:
+    def wait_until(self, condition: Callable[[], bool], timeout: float, description: str) -> None:
         deadline = self.scheduler.now + timeout
         while not condition():
             if self.scheduler.now >= deadline:
-                detail = f"{goal} has not happened within {timeout:g} s\n{self._describe_peers()}"
+                detail = (
+                    f"{description} has not happened within {timeout:g} s\n{self._describe_peers()}"
+                )
                 raise ViolationError("liveness", detail)
             self.scheduler.advance_time(_CONDITION_INTERVAL_SECONDS)
 
@@ -113,8 +115,8 @@ class Simulation:
         )
 
     def wait_for_round(self, round_number: int, timeout: float) -> FinalRound:
-        goal = f"round {round_number}"
-        self.wait_until(lambda: self.last_final_round >= round_number, timeout, goal)
+        description = f"round {round_number}"
+        self.wait_until(lambda: self.last_final_round >= round_number, timeout, description)
         return self.promises.rounds[round_number]
 
     def wait_for_answers(self, timeout: float) -> None:

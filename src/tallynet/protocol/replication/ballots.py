@@ -5,7 +5,7 @@ import math
 from tallynet.consensus.messages import Ballot
 from tallynet.protocol.context import Context
 
-# A rival must get the time to send the labels to everyone, which takes 12 s or more on a thin link.
+# A competing leader needs time to send the labels to every peer: 12 s or more on a thin link.
 MAX_BACKOFF_SECONDS = 45.0
 
 
@@ -27,7 +27,7 @@ class Ballots:
         self.start_time = self._context.now + self._context.random.uniform(0, self._backoff)
 
     def handle_preemption(self, higher_ballot: Ballot) -> None:
-        # The rival starts up to one ballot per poll interval while this process waits.
+        # The competing leader starts up to one ballot per poll interval while this process waits.
         margin = math.ceil(self._backoff / self._context.timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin
         self.delay_ballot()

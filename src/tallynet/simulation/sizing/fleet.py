@@ -122,7 +122,7 @@ class _Fleet:
             while self._victims:
                 self._victims.pop().transport.stop()
 
-    def _wait_for_devices(self, is_done: Callable[[Device], bool], goal: str) -> None:
+    def _wait_for_devices(self, is_done: Callable[[Device], bool], description: str) -> None:
         """Run until every running device is done, and then for `IDLE_SECONDS`."""
         deadline = self._scheduler.now + TIMEOUT_SECONDS
         for device in self._devices:
@@ -130,7 +130,7 @@ class _Fleet:
                 if self._scheduler.now >= deadline:
                     raise ViolationError(
                         "liveness",
-                        f"{goal} has not ended after {TIMEOUT_SECONDS:g} simulated seconds;"
+                        f"{description} has not ended after {TIMEOUT_SECONDS:g} simulated seconds;"
                         f" peer {device.index}: {device.peer.get_status().progress.reason}",
                     )
                 self._scheduler.advance_time(_CONDITION_INTERVAL_SECONDS)
