@@ -7,17 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from msgspec.structs import replace
 
-from tallynet.client import Client, PeerUnreachableError
+from tallynet.client import Client
 from tallynet.cluster.enrollment import Certificates
 from tallynet.cluster.signing import sign_requests
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document, write_document
 from tests.cluster.support import (
-    HANG_TIMEOUT_SECONDS,
     TALLYNET_COMMAND,
     create_clients,
+    read_state,
     run_command,
-    submit_votes,
+    run_rounds_until,
     wait_until,
 )
 
@@ -163,24 +163,6 @@ def test_output_cannot_replace_an_existing_file_of_the_cluster(cluster):
         "membership", "revoke", cluster.directory, 1, "--output", path, exit_code=1
     )
     assert "belongs to the cluster" in output
-
-
-def run_rounds_until(clients, condition):
-    """Finalize rounds until `condition` holds for the status of peer 0. Return the last record."""
-    for _ in range(50):
-        round_number = clients[0].get_status().last_final_round + 1
-        submit_votes(clients, round_number)
-        record = clients[0].get_record(round_number, HANG_TIMEOUT_SECONDS)
-        if condition(clients[0].get_status()):
-            return record
-    raise AssertionError("the condition is false after 50 rounds")
-
-
-def read_state(client):
-    try:
-        return client.get_status().state
-    except PeerUnreachableError:
-        return None
 
 
 @pytest.mark.parametrize("options", [(), ("--outbound-only",)])

@@ -11,6 +11,7 @@ import numpy as np
 from click.testing import CliRunner
 
 from tallynet.cli.main import main
+from tallynet.client import PeerUnreachableError
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.processes import find_peer_processes, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, build_loopback_roster
@@ -100,6 +101,24 @@ def submit_votes(clients, round_number):
 
     with ThreadPoolExecutor(len(clients)) as executor:
         return list(executor.map(submit_vote, clients))
+
+
+def run_rounds_until(clients, condition):
+    """Finalize rounds until `condition` holds for the status of peer 0. Return the last record."""
+    for _ in range(50):
+        round_number = clients[0].get_status().last_final_round + 1
+        submit_votes(clients, round_number)
+        record = clients[0].get_record(round_number, HANG_TIMEOUT_SECONDS)
+        if condition(clients[0].get_status()):
+            return record
+    raise AssertionError("the condition is false after 50 rounds")
+
+
+def read_state(client):
+    try:
+        return client.get_status().state
+    except PeerUnreachableError:
+        return None
 
 
 def compute_expected_counts(round_number, participants):

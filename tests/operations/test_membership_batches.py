@@ -15,11 +15,12 @@ from tallynet.protocol.membership import agent
 from tallynet.protocol.serialization import decode_value
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
-from tests.cli.test_membership import read_state, run_rounds_until
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     create_clients,
+    read_state,
     run_command,
+    run_rounds_until,
     submit_votes,
     wait_until,
 )

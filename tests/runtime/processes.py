@@ -8,8 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ import numpy as np
 
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.directory import PeerConfig, create_peer_directory
+from tests.cluster.support import wait_until
 from tests.runtime.support import HANG_TIMEOUT_SECONDS, Network, reserve_test_ports
 
 PROBE_COUNT = 200
@@ -36,13 +36,6 @@ class Reply(NamedTuple):
 
     def get_error(self) -> tuple[int, str]:
         return self.status, self.parse_json()["error"]["code"]
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
-    while not condition():
-        assert time.monotonic() < deadline, "the condition never became true"
-        time.sleep(0.02)
 
 
 def generate_vote(seed: int) -> bytes:

@@ -17,6 +17,7 @@ from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import MAX_HEADER_BYTES
+from tests.cluster.support import wait_until
 from tests.runtime.processes import (
     CLASS_COUNT,
     OPENAPI_DOCUMENT,
@@ -27,7 +28,6 @@ from tests.runtime.processes import (
     generate_vote,
     run_round,
     start_peers,
-    wait_until,
 )
 from tests.runtime.support import create_network
 

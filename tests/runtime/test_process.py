@@ -15,6 +15,7 @@ import pytest
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages import WIRE_VERSION
 from tallynet.runtime.database import DATABASE_NAME
+from tests.cluster.support import wait_until
 from tests.runtime import support
 from tests.runtime.processes import (
     WAIT,
@@ -23,7 +24,6 @@ from tests.runtime.processes import (
     generate_vote,
     run_round,
     start_peers,
-    wait_until,
 )
 
 
