@@ -13,7 +13,6 @@ import scipy.sparse
 from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import MAX_HEADER_BYTES
@@ -212,11 +211,10 @@ def test_tally_expires_after_the_retention(prepare_network):
 
 
 def test_signed_removal_takes_effect(prepare_network):
-    network, peers = prepare_network(4, straggler_timeout_seconds=0.2)
+    # The quorum is 3 before and after the removal, so no round closes before its third vote.
+    network, peers = prepare_network(4, straggler_timeout_seconds=0.2, quorum_percent=75)
     start_peers(peers)
-    digest = network.genesis.compute_digest()
-    removal = sign_change(Removal(3), network.operator_key.private_key, digest)
-    body = msgspec.json.encode({"removals": [removal]})
+    body = msgspec.json.encode({"removals": [network.sign_removal(3)]})
     assert peers[0].send_request("POST", "/v1/membership", body).status == 202
 
     def is_removed_after_next_round():

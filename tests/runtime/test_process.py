@@ -111,7 +111,7 @@ def test_damage_found_while_running_is_handled_as_a_lost_disk(prepare_network):
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
 def test_peer_that_cannot_write_acknowledges_nothing_and_recovers(prepare_network):
-    _, peers = prepare_network(5, straggler_timeout_seconds=0.2)
+    _, peers = prepare_network(5, straggler_timeout_seconds=1_000.0)
     start_peers(peers)
     peer = peers[peers[0].get_status()["proposer"]]
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
