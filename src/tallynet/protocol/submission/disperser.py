@@ -27,10 +27,16 @@ from tallynet.tally.erasure import encode_fragments
 from tallynet.tally.vector import DecodeError
 
 # Fragments go out over many connections at once, so TCP's congestion control does not limit their
-# sum. Sending faster than the link drains overflows its queue, and each lost packet costs a
-# retransmission timeout. Dispersal is therefore paced by the uplink hint, after a first burst.
+# sum. Dispersal is therefore paced by the registered uplink rate, and runs ahead of the link by at
+# most one burst. See journal/dispersal.md.
 BURST_BYTES = 48_000
 BURST_SECONDS = 0.25
+# TCP repeats the last of several segments after two round trips (a tail loss probe), so large
+# fragments must not queue for longer than one. A short burst costs more wake-ups.
+LARGE_FRAGMENT_BURST_SECONDS = 0.05
+# The share of the rate for messages. The rest is for the headers of further segments, and for the
+# acknowledgements and receipts of the fragments that arrive meanwhile.
+UPLINK_SHARE = 0.88
 PACKET_OVERHEAD_BYTES = 100
 
 
@@ -142,8 +148,10 @@ class Disperser:
 
     def _send_fragments(self) -> None:
         context, now = self._context, self._context.now
-        seconds_per_byte = 8 / 1000 / (context.member.uplink_kbps or math.inf)
-        burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
+        seconds_per_byte = 8 / 1000 / UPLINK_SHARE / (context.member.uplink_kbps or math.inf)
+        burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
+        if is_worth_batching([fragment.data for fragment in self._queue[0][1]]):
+            burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
         self._idle_time = max(self._idle_time, now)
         while self._queue and self._idle_time < now + burst_seconds:
             holder, fragments = self._queue.popleft()

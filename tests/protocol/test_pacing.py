@@ -1,0 +1,44 @@
+"""The disperser's messages on a modelled uplink."""
+
+import math
+
+import pytest
+
+from tallynet.protocol.messages import encode_messages
+from tallynet.protocol.submission.disperser import Disperser
+from tallynet.protocol.submission.upload_bases import UploadBases
+from tallynet.tally.codec import VectorCodec
+from tests.protocol.support import build_context
+
+ROUND_TRIP_SECONDS = 0.08
+
+
+def disperse_vote(uplink_kbps, slice_bytes):
+    """Return (send time, time at which it has left the uplink) for each message."""
+    context, history = build_context(uplink_kbps)
+    settings, cell = context.settings, history.epoch.layout.cells[0]
+    codec = VectorCodec(settings.probe_count, settings.class_count, None)
+    disperser = Disperser(context, history.epoch, cell, codec, UploadBases(settings))
+    disperser.disperse_vote(context.index, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
+    times, idle_time = [], 0.0
+    while context.deadline < math.inf:
+        context.now = context.deadline
+        context.begin_check()
+        disperser.check_timeouts()
+        for _, message in context.take_effects().messages:
+            seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
+            idle_time = max(idle_time, context.now) + seconds
+            times.append((context.now, idle_time))
+    assert len(times) == len(cell.holders) - 1
+    return times
+
+
+@pytest.mark.parametrize("uplink_kbps", [1_000, 5_000])
+def test_large_fragments_queue_for_less_than_a_round_trip(uplink_kbps):
+    times = disperse_vote(uplink_kbps, slice_bytes=1_900)
+    assert max(end_time - send_time for send_time, end_time in times) < ROUND_TRIP_SECONDS
+
+
+@pytest.mark.parametrize("uplink_kbps", [1_000, 5_000])
+def test_small_vote_is_sent_in_one_step(uplink_kbps):
+    assert len({send_time for send_time, _ in disperse_vote(uplink_kbps, slice_bytes=300)}) == 1
