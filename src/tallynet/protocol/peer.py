@@ -332,8 +332,7 @@ class Peer:
             context.disk.request_sync()
             return None
         context.member = self.registry.members[context.index]
-        if context.member.uplink_kbps == context.measured_uplink_kbps:
-            context.measured_uplink_kbps = 0
+        self._meter.update_report()
         return Attempt(context, cell, self._freshness, self._labels, self._talliers, self._bases)
 
     def _truncate_tables(self) -> None:
