@@ -14,10 +14,16 @@ from tallynet.protocol.membership.signatures import sign_change
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
 from tallynet.runtime.limits import TransportLimits
+from tallynet.runtime.tasks import start_background_task
 from tallynet.runtime.transport import Transport
 from tests.cluster.support import reserve_ports
 
 HANG_TIMEOUT_SECONDS = 120
+# A stall of the test process must not fail a connection, unless the test sets that timeout.
+HANG_TIMEOUTS = {
+    f"{phase}_timeout_seconds": 2 * HANG_TIMEOUT_SECONDS
+    for phase in ("connect", "handshake", "unacknowledged")
+}
 PORT_RESERVATIONS = contextlib.ExitStack()  # tests/conftest.py closes it after each test
 
 
@@ -104,7 +110,7 @@ async def start_endpoint(
         endpoint.failures.append,
         endpoint.reconnections.append,
         endpoint.activities.append,
-        TransportLimits(**limits),
+        TransportLimits(**HANG_TIMEOUTS | limits),
     )
     await endpoint.transport.start()
     return endpoint
@@ -130,13 +136,18 @@ class Proxy:
         self.is_discarding = False
         self.writers: list[tuple[asyncio.StreamWriter, asyncio.StreamWriter]] = []
         self._target = target
+        self._tasks: list[asyncio.Task] = []
         self._get_delay = get_delay
 
     async def start(self) -> Member:
         """Return the target's registry entry with the address of the proxy."""
-        server = await asyncio.start_server(self._forward_connection, "127.0.0.1", 0)
+        server = await asyncio.start_server(self._accept_connection, "127.0.0.1", 0)
         port = server.sockets[0].getsockname()[1]
         return Member(self._target.index, self._target.public_key, "127.0.0.1", port)
+
+    def _accept_connection(self, reader, writer) -> None:
+        """A task that `start_server` creates reports an error if the test's end cancels it."""
+        self._tasks.append(start_background_task(self._forward_connection(reader, writer)))
 
     async def _forward_connection(self, reader, writer) -> None:
         with contextlib.suppress(asyncio.CancelledError, OSError), contextlib.closing(writer):
