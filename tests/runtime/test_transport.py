@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.messages import LARGE_FRAME_BYTES
+from tallynet.runtime.connection import Connection
 from tallynet.runtime.framing import MAX_CHUNK_BYTES, MAX_FRAME_BYTES
+from tallynet.runtime.sockets import Source, connect_socket
 from tests.runtime.support import (
     Proxy,
     create_network,
@@ -275,3 +277,23 @@ async def test_delivered_frames_are_forgotten():
         await exchange_frame(second, first)  # carries the TCP acknowledgement
     (connection,) = first.transport._list_connections()
     assert len(connection._in_transit._end_offsets) == 1
+
+
+@run_async
+async def test_dial_that_is_aborted_as_it_connects_releases_its_descriptor_once(monkeypatch):
+    """If the socket object kept the closed descriptor, it would later close another connection."""
+    network, sockets = create_network(2), []
+    first, _ = await start_pair(network)
+    connection = Connection(first.transport)
+
+    async def connect_and_abort(remote, source):
+        sockets.append(await connect_socket(remote, source))
+        asyncio.get_running_loop().call_soon(connection.abort)
+        return sockets[0]
+
+    monkeypatch.setattr("tallynet.runtime.connection.connect_socket", connect_and_abort)
+    connection.dial_peer(network.genesis.members[1], b"", Source({}, is_required=False))
+    await wait_until(lambda: connection.is_connected)
+    for _ in range(3):  # the loop closes the stream in its next iteration
+        await asyncio.sleep(0)
+    assert sockets[0].fileno() == -1

@@ -50,7 +50,5 @@ def restore_checkpoint(path: Path, learner: Learner, task_digest: str) -> Checkp
     ):
         if saved != expected:
             raise OperatorError(f"checkpoint {path} has {name} {saved}; expected {expected}")
-    # Before NumPy 2.2, `savez` stores its `allow_pickle` argument as another array.
-    state_names = [name for name in arrays if name.startswith(_STATE_PREFIX)]
-    learner.set_state({name.removeprefix(_STATE_PREFIX): arrays[name] for name in state_names})
+    learner.set_state({name.removeprefix(_STATE_PREFIX): array for name, array in arrays.items()})
     return header

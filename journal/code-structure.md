@@ -1,0 +1,34 @@
+# Code structure and dependencies
+
+## The protocol's directories
+
+`protocol/` had 53 files in one directory, and only `docs/architecture.md` gave their order. It now has
+one directory for each of a vote's six steps, and four for what serves every step. Grouping by role
+(voter, holder, proposer) was the other option; a vote returns to the holders and to the proposer
+twice, so a reader would go back and forth. The directories are no import layers: `messages.py` names
+types of several steps, and every step imports it.
+
+The move and the renames changed no behavior: the traces of four seeds (42,284 lines) kept their times,
+senders and receivers, and the golden tests and the stored directory passed unchanged. `Probe` had also
+meant a public input, and `slot` both a fragment's index and a voter's entry in the log. For `keeper`,
+*replacement* and *fallback* were tried first; the layout already uses both, so it is *repairer*.
+
+## Inputs
+
+Of 65 variants of a roster and 23 of a text file, one kind was misread: a cohort in another letter case
+or in full-width letters became a second cohort. Folding the case would change names that the API
+returns, so the roster is refused. A rate such as `2.56E+02` stays refused, because a spreadsheet rounds
+when it writes that form. `peer.json` had its own JSON reader, which refused a byte-order mark.
+
+## Lower bounds
+
+Nine dependencies had no lower bound. With uvloop 0.21, one peer of the test suite stopped on `EBADF` in
+`connection_made`. The first guess, a race in our own abort, was wrong. Up to 0.23, uvloop attaches the
+Python socket to its transport only after `connection_made`. If the connection is aborted there, as
+when both peers dial at once, the socket object keeps the closed descriptor and closes it again when it
+is collected, by which time another connection can own the number. A directed test fails on 0.21, 0.22
+and 0.23, and passes on 0.24, which is the bound. msgspec up to 0.21 raises `TypeError`, not
+`DecodeError`, for a map whose key is a map, so a malformed frame would stop a peer; its bound is 0.22.
+
+aiohttp stays, although only the dashboard and the multi-host load generator use it. No peer imports
+it, and without it the dashboard would need its own routing, static files and signal handling.
