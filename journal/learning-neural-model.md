@@ -78,3 +78,6 @@ count, 10 rounds, untuned. Seed 11, 1,000 phones, own-text accuracy by first lan
 
 Both upload 516 KB per phone and round. Row-wise averaging beats fixed-probe voting on global text
 by one point; full rotation (19.88) passes it. The comparison is between different models.
+
+The same commands on the refactored learning code give global, own and F accuracies of 16.27, 16.17
+and 0.00 (plain), and 19.55, 19.41 and 5.77 (row-wise), with the same upload. Each takes 25 core-minutes.

@@ -1,4 +1,4 @@
-/* The freshness proof over two heights: FreshnessRequest, a ballot that starts after it, FreshnessReply.
+/* The freshness proof over two heights: a request, a ballot that starts after it, and a reply.
  *
  * decision.pml and cell_log.pml assume that acceptors report their status truthfully. This model
  * derives the status as a peer does, and checks that assumption. Properties:
@@ -23,7 +23,7 @@
 #define HEIGHTS 2
 #define EVERY_HEIGHT 255
 
-/* A FreshnessRequest or a FreshnessReply names a process by its nonce. The sets below contain a peer if they hold
+/* A request or a reply names a process by its nonce. The sets below contain a peer if they hold
  * the nonce of its running process, so a restart removes the peer from them. */
 typedef Proposer {
     byte phase = IDLE;
@@ -45,7 +45,7 @@ typedef Peer {
 }
 
 typedef Instance {
-    byte confirmations; /* nonces in the FreshnessReply messages of this height that are in flight */
+    byte confirmations; /* nonces in the replies of this height that are in flight */
     /* For the properties and the fault bounds only: sets of peers. */
     byte answered;
     byte lost;
@@ -117,7 +117,8 @@ inline deliver_request(proposer) {
 /* Deliver a FreshnessReply of `undecided_height`, however old. */
 inline deliver_freshness_reply(undecided_height) {
     d_step {
-        A.confirmed_height == EVERY_HEIGHT && CONTAINS(INSTANCE(undecided_height).confirmations, peer);
+        A.confirmed_height == EVERY_HEIGHT &&
+            CONTAINS(INSTANCE(undecided_height).confirmations, peer);
         printf("peer %d is confirmed at height %d\n", peer, undecided_height);
         assert(undecided_height > A.chosen_height_at_start);
         A.chosen_height_at_start = 0;
@@ -260,7 +261,8 @@ proctype run_proposer(byte proposer) {
 #endif
         if
         :: MAY_CONFIRM ->
-            INSTANCE(HEIGHT(proposer)).confirmations = INSTANCE(HEIGHT(proposer)).confirmations | P.requests
+            INSTANCE(HEIGHT(proposer)).confirmations =
+                INSTANCE(HEIGHT(proposer)).confirmations | P.requests
         :: else
         fi;
         P.requests = 0;
