@@ -49,6 +49,7 @@ class CellReplicator:
         self._leader: Leader | None = None
         self._ballots = Ballots(context)
         self._applied_length = 0
+        self._has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._retries = Retries(context)
         self._progress_time = -math.inf  # of the last broadcast, or the last reply with news
@@ -100,7 +101,7 @@ class CellReplicator:
             previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
             if reply.length > previous_length:
                 self._progress_time = context.now
-            else:  # the holder lacks the entries before those of the request
+            elif self._has_adopted_log and not reply.length:  # the holder's own log differs
                 self._repeat_request(leader, sender)
             self._check_quorums(leader)
 
@@ -146,7 +147,7 @@ class CellReplicator:
     def _check_quorums(self, leader: Leader) -> None:
         leader.check_quorums(self._context.detector.suspected)
         if leader.is_prepared and self.proposed is None:
-            self.proposed = CellState(leader.entries)
+            self.proposed, self._has_adopted_log = CellState(leader.entries), bool(leader.entries)
             if leader.entries:
                 self._context.count_mark(Mark.CELL_LOG_ADOPTED)
                 log_hash = compute_log_hash(leader.entries)
