@@ -140,6 +140,16 @@ def test_blocked_cell_needs_half_of_the_abort_timeout_if_no_voter_returns():
     assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
 
 
+def test_vote_of_a_running_voter_is_not_carried_while_its_request_is_delayed():
+    simulation = block_cell_after_one_vote(FIXED_RATES)
+    submit_votes(simulation, list_running_peers(simulation))
+    simulation.scheduler.advance_time(1)
+    simulation.network.lost_types.add(messages.AdmitRequest)
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    simulation.scheduler.advance_time(FIXED_RATES.ping_timeout_seconds)
+    assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1
+
+
 def test_vote_of_an_absent_voter_is_carried_before_phase_1_has_ended():
     simulation = block_cell_after_one_vote(FIXED_RATES)
     simulation.wait_until(

@@ -30,6 +30,8 @@ class CarryTracker:
         self._tracker = tracker
         self._retries = Retries(context)
         self._start_time = math.inf
+        # A running voter's `AdmitRequest` needs a new connection, and queues behind its vote.
+        self._resubmission_deadline = context.now + 2 * context.timing.ping_timeout_seconds
         # When it was found that no earlier attempt has a vote that can be rebuilt, by voter.
         self._without_vote: dict[int, float] = {}
 
@@ -53,7 +55,7 @@ class CarryTracker:
             return
         context, detector = self._context, self._context.detector
         self._start_time = min(self._start_time, context.now)
-        has_waited = context.now >= self._start_time + context.timing.retry_delay_seconds
+        has_waited = context.now >= self._resubmission_deadline
         reachable = self._epoch.layout.reachable
         for voter in self._cell.voters:
             if voter in admitted or voter in self._without_vote:
