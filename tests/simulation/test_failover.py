@@ -224,3 +224,16 @@ def test_cell_leader_repeats_no_entry_while_replies_arrive():
 
     simulation.wait_for_answers(TIMEOUT_SECONDS)
     assert recipients == []
+
+
+def test_lost_fragments_of_a_partly_stored_vote_are_requested_after_half_of_the_timeout():
+    simulation = start_network(12, Timing(ping_timeout_seconds=100, measurement_interval_seconds=0))
+    epoch = simulation.chain.epoch
+    _, _, *holders, voter = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    cut = Cut(PeerSet.from_indices([voter]), PeerSet.from_indices(holders))
+    simulation.network.cuts.append(cut)
+    submit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(1)
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    assert simulation.count_marks()[Mark.FRAGMENT_SENT_AGAIN] == len(holders)

@@ -79,7 +79,9 @@ class DispersalTracker:
             if not context.detector.watch_peer(announcer):
                 continue
             receipts = self._receipts[voter, vote_id]
-            is_stalled = context.now > receipts.progress_time + context.timing.ping_timeout_seconds
+            # The first receipt follows a whole upload, and the others follow each other closely.
+            timeout = context.timing.ping_timeout_seconds / (2 if receipts.own_bitmap else 1)
+            is_stalled = context.now > receipts.progress_time + timeout
             if is_stalled and self._retries.claim_send(voter, announcer):
                 skipped_bitmap = self._get_durable_bitmap(receipts)
             elif (
