@@ -237,3 +237,12 @@ def test_lost_fragments_of_a_partly_stored_vote_are_requested_after_half_of_the_
     simulation.network.remove_cut(cut)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
     assert simulation.count_marks()[Mark.FRAGMENT_SENT_AGAIN] == len(holders)
+
+
+def test_slice_of_a_holder_that_stopped_before_the_round_is_not_restored():
+    simulation = start_network(24, FIXED_RATES)
+    simulation.stop_peers(simulation.chain.epoch.layout.cells[0].holders[:1])
+    simulation.scheduler.advance_time(1)
+    message_counts = count_sent_messages(simulation)
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 23
+    assert message_counts[messages.RestoreRequest] == 0

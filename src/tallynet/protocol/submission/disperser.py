@@ -143,8 +143,20 @@ class Disperser:
                     for v, d in batch
                 ]
                 self._queue.append((holder, fragments))
+                if holder in self._context.detector.suspected:
+                    self._copy_to_substitute(fragment_index, fragments)
         if self._queue:
             self._send_fragments()
+
+    def _copy_to_substitute(self, fragment_index: int, fragments: list[Fragment]) -> None:
+        """The substitute executor of the COUNT task then does not have to restore the slice."""
+        is_small = is_worth_batching([fragment.data for fragment in fragments])
+        if fragment_index < self._cell.slice_count and is_small:
+            for peer in self._cell.iterate_fragment_holders(fragment_index):
+                if peer not in self._context.detector.suspected:
+                    self._context.count_mark(Mark.FRAGMENT_REDIRECTED)
+                    self._queue.append((peer, fragments))
+                    return
 
     def _send_fragments(self) -> None:
         context, now = self._context, self._context.now
