@@ -43,6 +43,15 @@ def test_slices_decode_alone_within_the_packed_size(
             assert len(payload) <= 1 + ((stop - start) * codec.class_count.bit_length() + 7) // 8
 
 
+def test_prepared_codec_gives_the_same_slices(codec: VectorCodec, votes: Vector) -> None:
+    prepared_codec = VectorCodec(codec.probe_count, codec.class_count, codec.reference)
+    prepared_codec.prepare_slices(2)
+    for slice_count in (1, 2):
+        slices = prepared_codec.encode_slices(votes[0], slice_count)
+        assert slices == codec.encode_slices(votes[0], slice_count)
+        assert prepared_codec.decode_slices(slices).tolist() == votes[0].tolist()
+
+
 def test_labels_round_trip_in_any_range(codec: VectorCodec, votes: Vector) -> None:
     for start, stop in [(0, codec.probe_count), *pairwise(split_range(0, codec.probe_count, 3))]:
         labels = codec.decode_labels(codec.encode_labels(votes[0, start:stop], start), start, stop)

@@ -22,8 +22,10 @@ class Timing:
     demand_lease_seconds: float = 20.0
     # How long a delegate waits for the other votes of its batch.
     dispersal_delay_seconds: float = 0.6
-    # How long a holder collects fragments for one fsync, and a cell leader votes for one entry.
+    # A holder collects fragments for one fsync, and a cell leader votes for one entry, until none
+    # has arrived for this long, or the first has waited for the maximum.
     batch_delay_seconds: float = 0.4
+    max_batch_delay_seconds: float = 1.2
     # After a decision, connections and phase 1 wait until its labels have been delivered.
     warm_up_delay_seconds: float = 1.0
     # How long data that is probably in transit is awaited before it is requested.

@@ -9,6 +9,7 @@ import math
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.admission.batch_timer import BatchTimer
 from tallynet.protocol.admission.cell_log import Admissions, CellEntry, compute_coverage
 from tallynet.protocol.admission.cell_replicator import CellReplicator
 from tallynet.protocol.admission.dispersal_tracker import DispersalTracker
@@ -69,7 +70,7 @@ class CellLeader:
         self._voting_time = math.inf  # when this peer first learned of a vote
         self._is_leading = False
         self._should_close = False
-        self._batch_time = math.inf
+        self._batch_timer = BatchTimer(context)
         self._last_report: CellReport | None = None
         self._last_progress: ProgressReport | None = None
 
@@ -204,15 +205,15 @@ class CellLeader:
         is_close = not missing_count or (
             self._should_close and not self._carry.is_pending(proposed.admissions)
         )
-        if batch:
+        is_due = is_close
+        if batch and not is_close:
             suspected = self._cell.voters & context.detector.suspected
             absent_count = sum(v not in batch and v not in proposed.admissions for v in suspected)
-            delay = context.timing.batch_delay_seconds if missing_count > absent_count else 0
-            self._batch_time = min(self._batch_time, context.now + delay)
-        if is_close or (batch and context.wait_until(self._batch_time)):
+            is_due = missing_count == absent_count or self._batch_timer.should_flush(len(batch))
+        if is_due:
             if is_close and missing_count:
                 context.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
-            self._batch_time = math.inf
+            self._batch_timer.start_batch()
             self._log.append_entry(CellEntry(batch, is_close), self._tracker.find_holders(batch))
 
     def _handle_commit(self, added: Admissions) -> None:

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 
 from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Reply
+from tallynet.protocol.admission.batch_timer import BatchTimer
 from tallynet.protocol.admission.cell_log import (
     CellEntry,
     CellState,
@@ -50,7 +51,7 @@ class Holder:
         self._acceptor = acceptor
         self._expected_vote_count = len(cell.voters & store.epoch.layout.reachable)
         self._unreported: list[tuple[int, VoteId, int]] = []
-        self._report_time = math.inf
+        self._batch_timer = BatchTimer(context)
 
     @property
     def lacks_closed_set(self) -> bool:
@@ -66,9 +67,8 @@ class Holder:
         if len(self._store.fragments) >= self._expected_vote_count:
             self._report_fragments()
             context.disk.call_after_sync(self._schedule_idle_work)
-        elif self._report_time == math.inf:
-            self._report_time = context.now + context.timing.batch_delay_seconds
-            context.schedule_check(self._report_time)
+        elif self._batch_timer.should_flush(len(self._unreported)):
+            self._report_fragments()
 
     def handle_request(self, sender: int, message: CellRequest) -> None:
         def send_reply(reply: Reply) -> None:
@@ -126,7 +126,7 @@ class Holder:
             store.fetch_closed_set(self._cell)
 
     def check_timeouts(self) -> None:
-        if self._context.wait_until(self._report_time):
+        if self._batch_timer.should_flush(len(self._unreported)):
             self._report_fragments()
         if self._context.wait_until(self._idle_time):
             self._idle_time = math.inf
@@ -140,7 +140,8 @@ class Holder:
     def _report_fragments(self) -> None:
         context, ballot = self._context, self._acceptor.state.promised
         receipts = Receipts(self._height, self._unreported)
-        self._unreported, self._report_time = [], math.inf
+        self._unreported = []
+        self._batch_timer.start_batch()
         self._store.save_fragments()
         if receipts.receipts and ballot != NO_BALLOT:
             context.disk.call_after_sync(lambda: context.send_message(ballot.peer, receipts))
