@@ -1,15 +1,15 @@
 """The uplink meter on a modelled link, with delays like those of busy processes."""
 
-import math
 from random import Random
 
 import pytest
 
 from tallynet.protocol.messages import MeasurementReply
-from tallynet.protocol.topology.uplink_meter import MAX_KBPS, UplinkMeter
+from tallynet.protocol.topology.uplink_meter import UplinkMeter
 from tests.protocol.support import build_context
 
 ROUND_TRIP_SECONDS = 0.08
+HEIGHT_SECONDS = 5
 
 
 class MeteredPeer:
@@ -19,8 +19,9 @@ class MeteredPeer:
         self.context, history = build_context(hint_kbps)
         self.meter = UplinkMeter(self.context, history)
         self.actual_kbps, self.get_delays = actual_kbps, get_delays
-        self.first_downlink_kbps = math.inf  # of the first target; with 0 it does not reply
-        self.targets = []  # by sample
+        self.lost_steps = set()
+        self.step_count = self.sample_count = 0
+        self.nearest_peer = None
 
     def run_until(self, time):
         """Return the rate that a vote would report."""
@@ -30,21 +31,32 @@ class MeteredPeer:
             context.begin_check()
             self.meter.check_timeouts(is_link_busy=False)
             if messages := context.take_effects().messages:
-                self.answer_sample(messages)
+                self.step_count += 1
+                if self.step_count not in self.lost_steps:
+                    self.answer_requests(messages)
         return context.measured_uplink_kbps
 
-    def answer_sample(self, messages):
-        context, (target, padded) = self.context, messages[1]
-        self.targets.append(target)
-        downlink_kbps = self.first_downlink_kbps if target == self.targets[0] else math.inf
-        if not downlink_kbps:
-            return
-        padding_seconds = len(padded.padding) * 8 / 1000 / min(self.actual_kbps, downlink_kbps)
-        time, delays = context.now + ROUND_TRIP_SECONDS, self.get_delays(context.now)
-        times = (time + delays[0], time + padding_seconds + delays[1])
-        for (_, request), reply_time in zip(messages, times, strict=True):
-            context.now = max(context.now, reply_time)
-            self.meter.handle_reply(target, MeasurementReply(request.height, request.request_id))
+    def run_heights_until(self, time):
+        """Like `run_until`, with a decision every `HEIGHT_SECONDS`."""
+        for start in range(0, time, HEIGHT_SECONDS):
+            self.meter.handle_new_height()
+            self.context.schedule_check(start)
+            self.run_until(start + HEIGHT_SECONDS)
+        return self.context.measured_uplink_kbps
+
+    def answer_requests(self, messages):
+        context, (peer, last_request) = self.context, messages[-1]
+        if last_request.padding:
+            assert peer == self.nearest_peer
+            self.sample_count += 1
+            delays = list(self.get_delays(context.now))
+            delays[1] += len(last_request.padding) * 8 / 1000 / self.actual_kbps
+        else:  # the last candidate replies first
+            self.nearest_peer, messages, delays = peer, messages[::-1], [0] * len(messages)
+        time = context.now + ROUND_TRIP_SECONDS
+        for (sender, request), delay in zip(messages, delays, strict=True):
+            context.now = max(context.now, time + delay)
+            self.meter.handle_reply(sender, MeasurementReply(request.height, request.request_id))
 
 
 WRONG_HINTS = [(10_000, 1_000), (2_560, 256), (500, 5_000), (100, 1_000), (0, 256), (0, 5_000)]
@@ -59,7 +71,7 @@ def test_wrong_hint_is_corrected_after_a_period_of_load(hint_kbps, actual_kbps, 
         return (random.uniform(0.1, 2) if time < load_seconds else 0), 0
 
     peer = MeteredPeer(hint_kbps, actual_kbps, get_delays)
-    assert peer.run_until(10 + 5 * load_seconds) == pytest.approx(actual_kbps, rel=0.01)
+    assert peer.run_heights_until(10 + 5 * load_seconds) == pytest.approx(actual_kbps, rel=0.01)
 
 
 @pytest.mark.parametrize("kbps", [256, 1_000, 5_000, 50_000])
@@ -77,7 +89,7 @@ def test_right_hint_is_not_corrected_under_load(kbps, delayed_reply):
 def test_right_hint_takes_one_sample_per_interval():
     peer = MeteredPeer(1_000, 1_000)
     peer.run_until(2.5 * peer.context.timing.measurement_interval_seconds)
-    assert len(peer.targets) == 3
+    assert peer.sample_count == 3
 
 
 def test_delayed_sample_that_matches_a_wrong_hint_does_not_override_earlier_samples():
@@ -88,12 +100,25 @@ def test_delayed_sample_that_matches_a_wrong_hint_does_not_override_earlier_samp
 
 def test_peer_without_a_hint_reports_a_low_estimate_after_one_delayed_sample():
     peer = MeteredPeer(0, 256, lambda _: (1, 0))
-    assert 0 < peer.run_until(0) <= 256
-    assert len(peer.targets) == 1
+    assert 0 < peer.run_until(1) <= 256
+    assert peer.sample_count == 1
 
 
-@pytest.mark.parametrize("downlink_kbps", [0, 1_000])
-def test_silent_or_slow_target_does_not_limit_the_rate(downlink_kbps):
-    peer = MeteredPeer(0, 50_000)
-    peer.first_downlink_kbps = downlink_kbps
-    assert peer.run_until(60) == MAX_KBPS
+@pytest.mark.parametrize("hint_kbps", [0, 10_000])
+def test_standing_queue_is_not_taken_for_a_fast_link(hint_kbps):
+    peer = MeteredPeer(hint_kbps, 1_000, lambda time: (0.5 if time < 4 else 0, 0))
+    assert peer.run_until(4) <= 1_000
+    assert peer.run_heights_until(20) == pytest.approx(1_000, rel=0.01)
+
+
+@pytest.mark.parametrize("step", [1, 2])
+def test_measurement_restarts_after_lost_requests(step):
+    peer = MeteredPeer(0, 1_000)
+    peer.lost_steps = {step}
+    assert peer.run_until(60) == pytest.approx(1_000, rel=0.01)
+
+
+def test_two_equally_delayed_samples_do_not_correct_a_right_hint():
+    delays = iter([(0.65, 0)] * 2)
+    peer = MeteredPeer(256, 256, lambda _: next(delays, (0, 0)))
+    assert not any(peer.run_until(time) for time in range(30))

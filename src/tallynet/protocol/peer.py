@@ -332,7 +332,7 @@ class Peer:
             context.disk.request_sync()
             return None
         context.member = self.registry.members[context.index]
-        self._meter.update_report()
+        self._meter.handle_new_height()
         return Attempt(context, cell, self._freshness, self._labels, self._talliers, self._bases)
 
     def _truncate_tables(self) -> None:

@@ -3,7 +3,7 @@
 A *sample* sends an empty request and a padded one back to back. Their round-trip times differ by
 the time that the padding takes to send. A queue or a busy process can delay either reply, so one
 sample can be wrong in both directions. Delays only add, however. A *measurement* therefore repeats
-samples to one target until several have the minimum of both times, and takes the difference of the
+samples to one target until three have the minimum of both times, and takes the difference of the
 minima.
 
 A rate that contradicts the registry is reported with the next vote, and the next decision registers
@@ -18,28 +18,31 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.context import Context
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.messages import MeasurementReply, MeasurementRequest
+from tallynet.protocol.topology.layout import rotate_items
 
 PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start does not limit it
 # Faster links are all treated alike, since the padding is too short to tell them apart.
 MAX_KBPS = 8_000
-# A measurement is *conclusive* once this many samples exceed neither minimum by over
-# `MAX_RELATIVE_ERROR` of the padded request's time.
+# The target is the first of this many holders to reply: a slow or busy one would distort samples.
+CANDIDATE_COUNT = 4
+# The delay before each sample. The pauses let a measurement outlast a period of load.
+SAMPLE_DELAYS_SECONDS = (0, 0, 0, 1, 2, 2, 0, 2, 0, 2)
+# A measurement has converged once this many samples are this close to both minima.
 UNDELAYED_SAMPLE_COUNT = 3
-MAX_RELATIVE_ERROR = 0.05
-# The delay before each sample grows, so that a measurement outlasts a period of load.
-SAMPLE_DELAYS_SECONDS = (0, 0, 0, 0, 0.5, 1, 2, 4, 4)
-# An inconclusive measurement is repeated after this delay, which is multiplied each time.
-FIRST_RETRY_DELAY_SECONDS = 5.0
-RETRY_BACKOFF_FACTOR = 6
-# A target's downlink can limit a measurement, so a correction is the maximum over this many.
-TARGET_COUNT = 2
+MAX_DELAY_SECONDS = 0.006
+# Delays rarely give a result within this factor of the registered rate, so it needs no repetition.
+CONFIRMATION_FACTOR = 1.15
 # A rate is replaced only if it is off by this factor, so that noise does not change the layout.
 TOLERANCE_FACTOR = 2.0
-# A result within this factor of the registered rate is conclusive too: delays rarely produce one.
-CONFIRMATION_FACTOR = 1.15
-# A delay of the first reply alone looks like a fast link. The padded request's time gives a certain
-# lower bound, and an inconclusive measurement supports at most this multiple of it.
-MAX_GAIN_OVER_BOUND = 3.0
+# A standing queue makes the replies of every sample arrive together, which looks like a fast link.
+# The padded request's time gives a certain lower bound. A measurement raises the rate to at most
+# this multiple of it, or to the smaller multiple unless it has converged.
+MAX_GAIN_OVER_BOUND = 8.0
+UNCONVERGED_GAIN_OVER_BOUND = 3.0
+# An inconclusive measurement is repeated with exponential backoff, and only at a later height, so
+# that an idle network sends nothing.
+FIRST_RETRY_DELAY_SECONDS = 5.0
+RETRY_BACKOFF_FACTOR = 4
 
 
 class _Sample(NamedTuple):
@@ -47,18 +50,6 @@ class _Sample(NamedTuple):
 
     empty_seconds: float
     padded_seconds: float
-
-    @property
-    def kbps(self) -> float:
-        return _compute_kbps(self.padded_seconds - self.empty_seconds)
-
-    @property
-    def max_supported_kbps(self) -> float:
-        return _compute_kbps(self.padded_seconds / MAX_GAIN_OVER_BOUND)
-
-    def confirms_rate(self, kbps: float) -> bool:
-        is_match = _is_within_factor(self.kbps, kbps, CONFIRMATION_FACTOR)
-        return is_match and kbps <= self.max_supported_kbps * TOLERANCE_FACTOR
 
 
 @dataclass
@@ -70,7 +61,8 @@ class _PendingSample:
 
 @dataclass
 class _Measurement:
-    target: int
+    selection_request_id: int
+    target: int | None = None
     samples: list[_Sample] = field(default_factory=list)
     pending: _PendingSample | None = None
 
@@ -82,11 +74,10 @@ class _Measurement:
         )
 
     @property
-    def is_repeatable(self) -> bool:
+    def has_repeated_minima(self) -> bool:
         minima = self.minima
         undelayed_count = sum(
-            max(empty - minima.empty_seconds, padded - minima.padded_seconds)
-            <= MAX_RELATIVE_ERROR * minima.padded_seconds
+            max(empty - minima.empty_seconds, padded - minima.padded_seconds) <= MAX_DELAY_SECONDS
             for empty, padded in self.samples
         )
         return undelayed_count >= UNDELAYED_SAMPLE_COUNT
@@ -96,12 +87,11 @@ class UplinkMeter:
     def __init__(self, context: Context, history: History) -> None:
         self._context = context
         self._history = history
-        # When the next sample starts. The first ones precede the handshakes of the warm-up.
+        # When the next requests are sent. The first ones precede the handshakes of the warm-up.
         self._step_time = context.now if context.timing.measurement_interval_seconds else math.inf
         self._measurement: _Measurement | None = None
-        self._rates: dict[int, float] = {}  # by target: consecutive results that need a correction
-        self._tested_kbps = 0  # the registered rate when the first of them began
-        self._corrected_kbps = 0  # or 0 if the registered rate is not contradicted
+        self._estimated_kbps = 0.0  # 0: unknown
+        self._retry_time = math.inf
         self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
 
     def handle_request(self, sender: int, request: MeasurementRequest) -> None:
@@ -110,29 +100,38 @@ class UplinkMeter:
         )
 
     def handle_reply(self, sender: int, reply: MeasurementReply) -> None:
-        measurement = self._measurement
-        if measurement is None or measurement.pending is None or sender != measurement.target:
+        if (measurement := self._measurement) is None:
             return
-        pending = measurement.pending
-        seconds = self._context.now - pending.send_time
-        if reply.request_id == pending.first_request_id:
-            pending.empty_seconds = seconds
-        elif reply.request_id == pending.first_request_id + 1 and pending.empty_seconds is not None:
-            measurement.pending = None
-            self._add_sample(measurement, _Sample(pending.empty_seconds, seconds))
+        if measurement.target is None and reply.request_id == measurement.selection_request_id:
+            measurement.target = sender
+            self._schedule_step(SAMPLE_DELAYS_SECONDS[0])
+        elif sender == measurement.target and (pending := measurement.pending) is not None:
+            seconds = self._context.now - pending.send_time
+            offset = reply.request_id - pending.first_request_id
+            if offset == 0:
+                pending.empty_seconds = seconds
+            elif offset == 1 and pending.empty_seconds is not None:
+                measurement.pending = None
+                measurement.samples.append(_Sample(pending.empty_seconds, seconds))
+                self._evaluate_samples(measurement)
 
     def check_timeouts(self, is_link_busy: bool) -> None:
         """Take the step that is due. What is sent after a sample cannot disturb it much."""
         if not self._context.wait_until(self._step_time) or is_link_busy:
             return
-        if self._measurement is None or self._measurement.pending is not None:
-            self._start_measurement()
+        measurement = self._measurement
+        if measurement is None or measurement.target is None or measurement.pending is not None:
+            self._measurement, self._retry_time = self._start_measurement(), math.inf
         else:
-            self._start_sample(self._measurement)
+            measurement.pending = self._start_sample(measurement.target)
+        self._schedule_step(self._context.timing.demand_lease_seconds)  # the replies' timeout
 
-    def update_report(self) -> None:
-        """Set the rate that votes report. Call it when the registry may have changed."""
-        kbps = self._corrected_kbps
+    def handle_new_height(self) -> None:
+        self._step_time = min(self._step_time, self._retry_time)
+        self._update_report()
+
+    def _update_report(self) -> None:
+        kbps = math.ceil(self._estimated_kbps)
         is_registered = _is_within_factor(kbps, self._registered_kbps, TOLERANCE_FACTOR)
         self._context.measured_uplink_kbps = 0 if is_registered else kbps
 
@@ -140,73 +139,54 @@ class UplinkMeter:
     def _registered_kbps(self) -> int:
         return min(self._context.member.uplink_kbps, MAX_KBPS)
 
-    def _start_measurement(self) -> None:
-        context = self._context
+    def _start_measurement(self) -> _Measurement:
+        context, request_id = self._context, self._context.random.getrandbits(16)
         cell = self._history.epoch.layout.get_cell(context.index)
         assert cell is not None
-        if not self._rates:
-            self._tested_kbps = self._registered_kbps
-        targets = (
-            peer
-            for peer in cell.iterate_holders(context.random.getrandbits(16))
-            if peer not in (context.index, *self._rates) and peer not in context.detector.suspected
+        holders = dict.fromkeys(
+            (*rotate_items(cell.holders[: cell.strong_count], request_id), *cell.holders)
         )
-        if (target := next(targets, None)) is not None:
-            self._measurement = _Measurement(target)
-            self._start_sample(self._measurement)
-        elif self._rates:
-            self._end_measurements(should_retry=False)
-        else:
-            self._schedule_step(context.timing.demand_lease_seconds)
+        peers = [p for p in holders if p != context.index and p not in context.detector.suspected]
+        for peer in peers[:CANDIDATE_COUNT]:
+            context.send_message(peer, MeasurementRequest(context.height, request_id, b""))
+        return _Measurement(request_id)
 
-    def _start_sample(self, measurement: _Measurement) -> None:
-        context = self._context
-        measurement.pending = _PendingSample(context.random.getrandbits(16), context.now)
-        for request_id, size in enumerate((0, PADDING_BYTES), measurement.pending.first_request_id):
-            context.send_message(
-                measurement.target, MeasurementRequest(context.height, request_id, bytes(size))
-            )
-        self._schedule_step(context.timing.demand_lease_seconds)  # the timeout for the replies
+    def _start_sample(self, target: int) -> _PendingSample:
+        context, first_request_id = self._context, self._context.random.getrandbits(16)
+        for request_id, padding in enumerate((b"", bytes(PADDING_BYTES)), first_request_id):
+            context.send_message(target, MeasurementRequest(context.height, request_id, padding))
+        return _PendingSample(first_request_id, context.now)
 
-    def _add_sample(self, measurement: _Measurement, sample: _Sample) -> None:
-        measurement.samples.append(sample)
+    def _evaluate_samples(self, measurement: _Measurement) -> None:
         minima, sample_count = measurement.minima, len(measurement.samples)
-        # The rate closest to the tested one that an inconclusive measurement allows.
-        closest_kbps = min(minima.kbps, max(minima.max_supported_kbps, self._tested_kbps))
-        if measurement.is_repeatable or minima.confirms_rate(self._tested_kbps):
-            self._add_rate(measurement.target, minima.kbps, is_conclusive=True)
-        elif sample_count == len(SAMPLE_DELAYS_SECONDS):
-            self._add_rate(measurement.target, closest_kbps, is_conclusive=False)
+        kbps = _compute_kbps(minima.padded_seconds - minima.empty_seconds)
+        lower_bound, registered_kbps = _compute_kbps(minima.padded_seconds), self._registered_kbps
+        is_match = _is_within_factor(kbps, registered_kbps, CONFIRMATION_FACTOR)
+        has_converged = is_match or measurement.has_repeated_minima
+        gain = MAX_GAIN_OVER_BOUND if has_converged else UNCONVERGED_GAIN_OVER_BOUND
+        estimated_kbps = min(kbps, max(lower_bound * gain, registered_kbps))
+        if has_converged or sample_count == len(SAMPLE_DELAYS_SECONDS):
+            self._estimated_kbps = estimated_kbps
+            self._end_measurement(is_conclusive=has_converged and kbps <= lower_bound * gain)
         else:
-            if not self._tested_kbps:  # a low estimate gives a better layout than no rate
-                self._set_correction(max(self._corrected_kbps, closest_kbps))
+            if not registered_kbps:  # a low estimate gives a better layout than no rate
+                self._estimated_kbps = max(self._estimated_kbps, estimated_kbps)
+                self._update_report()
             self._schedule_step(SAMPLE_DELAYS_SECONDS[sample_count])
 
-    def _add_rate(self, target: int, kbps: float, is_conclusive: bool) -> None:
-        self._measurement, self._rates[target] = None, kbps
-        highest_kbps = max(self._rates.values())
-        is_confirmed = _is_within_factor(highest_kbps, self._tested_kbps, TOLERANCE_FACTOR)
-        self._set_correction(0 if is_confirmed else highest_kbps)
-        if is_confirmed or len(self._rates) == TARGET_COUNT:
-            self._end_measurements(should_retry=not is_conclusive)
-        else:
-            self._schedule_step(0)
-
-    def _set_correction(self, kbps: float) -> None:
-        self._corrected_kbps = math.ceil(kbps)
-        self.update_report()
-
-    def _end_measurements(self, should_retry: bool) -> None:
-        if self._corrected_kbps:
-            self._context.count_mark(Mark.UPLINK_CORRECTED)
-        self._measurement, self._rates = None, {}
-        delay = self._context.timing.measurement_interval_seconds
-        if should_retry:
-            delay = min(delay, self._retry_delay_seconds)
-            self._retry_delay_seconds = delay * RETRY_BACKOFF_FACTOR
-        else:
+    def _end_measurement(self, is_conclusive: bool) -> None:
+        context, self._measurement = self._context, None
+        interval = context.timing.measurement_interval_seconds
+        self._update_report()
+        if context.measured_uplink_kbps:
+            context.count_mark(Mark.UPLINK_CORRECTED)
+        if is_conclusive:
             self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
-        self._schedule_step(delay)
+        else:
+            delay = min(interval, self._retry_delay_seconds)
+            self._retry_time = context.now + delay
+            self._retry_delay_seconds = delay * RETRY_BACKOFF_FACTOR
+        self._schedule_step(interval)
 
     def _schedule_step(self, delay: float) -> None:
         self._step_time = self._context.now + delay
