@@ -68,6 +68,83 @@ be rebuilt after a heal, and failed on that in one of three seeds. It now assert
 without a quorum ask for no substitute, and a bound on the rebuilds. A second reader judged it less
 strict than the first; only runs on real processes guard against the collapse itself.
 
-Since 0fa32ac, one of its three seeds exceeds that bound: 1,495 requests against 1,152. Some proposer
-allows substitutes right after the heal; whether it is again a backup that has just started was not
-traced. The bound is unchanged, and the case is marked as an expected failure until the cause is fixed.
+On 0fa32ac, one of its three seeds exceeded that bound: 1,495 requests against 1,152. The trace showed a
+backup proposer that started 0.8 s after the heal. The history now comes from the cell leaders: a report
+counts the voters that returned in the last 8 s, and substitutes need a quorum without those. In 8 seeds
+with a cut of 60 s, the requests after the heal fell from 430–1,495 to 0, and the round ended 2.2–4.5 s
+after the heal, against 1.0–3.2 s. About 800 to 1,500 requests remain at the *start* of the cut, until
+the reports show the minority. This was not run on real processes.
+
+Counting the peers that promised the current ballot as reachable was rejected: the warm-up ballot is
+older than the cut, and a new one finds a quorum while a third of the peers are still suspected. The poll
+after 40 s therefore stays.
+
+## A cell leader killed after the last acknowledgement
+
+It cost 13.4 s at 1,000 processes. The guesses were timeouts that add up, and the rule against
+substitutes. Both were wrong. A sweep of the kill instant in the sizing simulator showed nothing, until
+an *earlier* leader of the same cell was absent, as in the workload. A thin voter had then replaced it as
+the last holder, and the last holder was the first backup leader. On 256 kbit/s it sent the whole log to
+98 holders, and twice more while the first copies were queued.
+
+| changes, added in turn; 250 simulated peers, 16 kill instants | worst p99, s |
+| --- | --- |
+| none | 26.8 |
+| Holders adopt the log by its hash, and each new reply restarts the retransmission timer | 11.9 |
+| No `close_delay` (below), which moves the instants | 16.6 |
+| The first backup is a strong holder, and thin holders come last; the simulator's fix below | 2.5 |
+
+The simulator had delivered frames after the reset of their connection. Each cleared the suspicion of
+the dead leader, and cost another phase 1. A round without a kill takes 1.0 s there. A killed proposer
+costs at most 1.1 s. A relay that is killed between its Accept and `Decided` delays its subtree by up to
+4.1 s; that remains.
+
+One run of `cell_leader_killed` at 1,000 processes, as a diagnostic with tracing and other load: 5.7 and
+5.4 s with a kill, against 5.2 and 4.2 s in the rounds before.
+
+## Absent voters
+
+The proposer waited 2 s after voting began, in case a suspicion was stale. Only the leader knows whether
+one can be. It now waits unless a dial has failed since the voting began, or the last decision lists the
+voter as unreachable. Such a voter pings its leader once it has caught up. One that has returned but not
+caught up must answer the leader's ping before the other votes are admitted, or it misses one more round.
+
+| simulated p99, s | none absent | before | without the delay | and with slices copied to the substitute |
+| --- | --- | --- | --- | --- |
+| 250 peers, small votes, one absent for good | 0.86 | 2.62 | 1.00 | 1.00 |
+| 1,000 peers, another 1% absent in each round | 1.63 | 4.17 | 3.76 | 2.88 |
+
+So `close_delay` was not most of the cost of churn, as scale.md guessed. What remains is the batch
+timeouts of delegates and holders. Letting a delegate skip its suspected voters gained 0.08 s or less,
+and was dropped.
+
+## `mass_dropout`
+
+Message traces of single runs at 1,000 processes, seed 7. They are diagnostics: other work used about a
+quarter of the cores. Phases are in seconds from the first vote.
+
+| | 0179953 | 404d001 | with the fixes below, and shorter bursts |
+| --- | --- | --- | --- |
+| round 1: admission | 6.7 | 11.9 | 9.4 |
+| the harness kills 300 processes; the first demand | 1.1 | 1.3 | 1.5 |
+| rebuilding 300 votes, and the tally | 3.4 | 4.0 | 3.6 |
+| Accept | 5.2 | 2.6 | 2.6 |
+| **p99** | **16.9** | **20.2** | **17.8** |
+| round 2: until the first ballot after the kill | 7.9 | 8.8 | 9.0 |
+| abort | 6.5 | 4.0 | 4.1 |
+| second attempt | 13.2 | 16.6 | 11.5 |
+| **p99** | **28.8** | **30.7** | **25.7** |
+
+- **Accept.** The owner and all four strong substitutes of a top relay node were lost, and a 1 Mbit/s peer
+  served it. With 166 nodes, that happens to some node in one loss of three. There are now eight substitutes.
+- **Abort.** The 6 s cover reports that lag behind a heal. Without returning voters, 3 s suffice. In one
+  run, the unacknowledged vote of one killed peer was then not carried over.
+- **Carrying votes before phase 1 first made it worse.** The `AdmitRequest`s of running voters took over
+  2 s, so 647 votes were carried for 300 absent voters. Running voters now get 8 s.
+- **Taking any reply without progress for a gap in the log** sent 400 to 600 needless copies an attempt,
+  since an empty Accept has such a reply too. It now applies only after an adoption.
+- **One voter's dials timed out**, and its lost fragments were requested after 4 s; now after 2 s.
+
+Round 1 still misses its 15 s. Its admission is 4.0 s in the simulator, where peers do not share cores;
+here a tenth of the thin voters began their 3 s upload only after 2.4 to 5 s. In the tally, adjacent lost
+slices go to one 1 Mbit/s substitute, which counted up to three. Spreading them was not tried.
