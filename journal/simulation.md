@@ -135,3 +135,10 @@ seeds pass on that commit with this change alone.
 | 13961 on ee7dcf7 | The checker found a tally recoverable, and a pending removal then took its holders during the read. | If the bounds no longer hold after a timeout, the recovery phase starts again. |
 | 16510 on 1baddb9 | Two proposers built equal `Abort`s whose `uplinks` were in another order. Acceptors kept the first as verified, because the two compare equal, and then found no proposal with the chosen hash. The decision was chosen again and again, and never applied. | The cache compares bytes. |
 | 21584 on 62b9cc1, the only failure of seeds 20,000 to 39,999 | Two outbound-only voters of a cell without holders suspected each other, so the reports showed one peer less than the quorum that existed. The rule against recomputing in a minority then held the tally until its timeout of 300 s. | After 40 s the proposer polls, and a quorum of answers overrides the reports. |
+
+## A slow link to a peer with several relay nodes
+
+Seed 72794 was the only failure of seeds 70,000 to 77,999 on 248ddae. One peer served three relay nodes.
+The chunks of each waited behind those of the others, so its timer expired and they were sent again: over
+28 chunks on that link in place of 12. Two Accepts of over 60 s each then missed the deadline. A new chunk
+to or from a peer now restarts the timers of all its nodes.

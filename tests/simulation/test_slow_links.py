@@ -11,6 +11,7 @@ from tallynet.simulation.network import Cut
 from tests.simulation.support import (
     count_sent_messages,
     join_peers,
+    list_running_peers,
     run_round,
     start_network,
     start_peers,
@@ -83,3 +84,17 @@ def test_history_page_in_transit_is_not_repeated_after_another_decision():
         run_round(simulation, range(5))
 
     assert message_counts[HistoryPage] == 1
+
+
+@pytest.mark.parametrize("stopped_count", [2, 4])
+def test_slow_proposal_is_sent_once_to_a_substitute_of_several_relays(stopped_count):
+    chunk_counts = []
+    for chunk_seconds in (0, 1.5):
+        simulation = start_slow_network(10, 0, chunk_seconds, relay_fanout=2)
+        simulation.stop_peers(simulation.chain.epoch.layout.ranked[:stopped_count])
+        simulation.scheduler.advance_time(1)
+        message_counts = count_sent_messages(simulation)
+        run_round(simulation, list_running_peers(simulation))
+        chunk_counts.append(message_counts[RelayChunk])
+
+    assert chunk_counts[0] == chunk_counts[1] > 0

@@ -117,6 +117,7 @@ class Relay:
             and broadcast.chunks.add_chunk(chunk.index, chunk.data)
         ):
             broadcast.source, broadcast.transfer_time = sender, self._context.now
+            self._postpone_requests(sender)
             for child, server in broadcast.servers.items():
                 self._send_chunks(broadcast, child, server, start=chunk.index)
                 broadcast.retries.postpone_send(child)
@@ -133,6 +134,7 @@ class Relay:
             has_responders = message.reply.responders.members - broadcast.reply.responders.members
             if has_chunks := message.chunk_count > broadcast.chunk_counts.get(message.node, 0):
                 broadcast.transfer_time = self._context.now
+                self._postpone_requests(sender)
             if has_responders or has_chunks:
                 broadcast.retries.postpone_send(message.node)
             broadcast.chunk_counts[message.node] = message.chunk_count
@@ -150,6 +152,13 @@ class Relay:
                 self._pass_on_replies(broadcast)
         if not context.member.accepts_inbound:
             self._contact_parent()
+
+    def _postpone_requests(self, peer: int) -> None:
+        """Requests to `peer` and its replies queue behind the chunks of the other nodes."""
+        for broadcast in self._broadcasts.values():
+            for child, server in broadcast.servers.items():
+                if server == peer:
+                    broadcast.retries.postpone_send(child)
 
     def _should_defer(self, broadcast: _Broadcast, sender: int) -> bool:
         """Return whether `broadcast` is a transfer in progress from another peer than `sender`."""
