@@ -57,6 +57,47 @@ Only the packet counts and the smaller cells are beyond the noise. The variant w
 warms only the delegates' connections, so its round 1 is slower than the baseline's. At 200 peers the
 baseline's rounds took 2.2 s, and at 100 peers the changes together give 1.5 to 1.6 s.
 
+## Timeline of a round
+
+Commit `0fa32ac`, seed 3, round 4, with a timer around every event of every peer. The p99 was 2.66 s,
+and a peer used 43 ms of CPU. The peers never got more than about 21 of the 32 cores; the link
+emulator, the harness and a little other work shared the machine.
+
+| seconds after the first PUT | step | cores that the peers use |
+| --- | --- | --- |
+| 0 to 1.0 | PUT, encoding, uploads, parity; 30 messages of fragments a peer | 20 |
+| 1.0 to 1.2 | receipts, counting, the cells' commits | 8 to 16 |
+| 1.2 to 1.6 | partial tallies, merges, labels | 23, falling to 2 |
+| 1.6 to 2.0 | the proposal down the tree, and the replies up | 1 to 21 |
+| 2.0 to 2.2 | the decision down the tree | 9 to 18 |
+| 2.2 to 2.66 | the harness reads 1,000 label vectors | under 2 |
+
+So a millisecond of CPU on every peer costs up to 50 ms of latency. In 52,000 stack samples, the
+largest parts were encoding the vote (7%), sending (5%), storing fragments, counting and decrypting
+(4% each), and parity (3%).
+
+## Less work in the saturated second
+
+400 peers on each of three idle 8-core machines, seed 3, in a different order on each. A figure is one
+run's mean p99 of rounds 3 to 6, in seconds.
+
+| variant | machine 1 | machine 2 | machine 3 | mean CPU, ms |
+| --- | --- | --- | --- | --- |
+| before | 3.16, 3.17 | 3.74, 3.52 | 3.56, 3.56 | 58 |
+| A: probe order at warm-up; cached parity tables and delegates; fragments checked by message | 3.01, 2.89 | 3.45, 3.90 | 3.64, 3.55 | 59 |
+| A, with a batch delay of 0.9 s for 0.4 s | 2.73, 2.98 | 2.95, 3.21 | 3.25, 3.17 | 53 |
+| A, in a later series | 2.83 | 3.46 | 3.20 | 56 |
+| **A, with a delay of 0.4 s that restarts with each item, up to 1.2 s**; that series | 2.90 | 3.35 | 3.05 | 54 |
+
+- A is within the noise here. At 300 peers it gained 3, 11 and 15%, one run each. In a warm process,
+  the parity of a vote fell from 0.80 to 0.29 ms. A costs 1.1 MB a peer.
+- A fixed batch delay is a positive feedback: a slow burst is cut into more batches, whose fsyncs and
+  log entries slow it further. The longer fixed delay gained most, but it adds 1 s to the
+  acknowledgement of a phone that votes alone, which is the usual case in a real fleet. The restarting
+  delay leaves that case as it was. It gained 3 and 5% on the slower machines and nothing on the
+  fastest. Under a steady stream of votes, it can add 1.6 s to an acknowledgement (calculated).
+- `SCHED_BATCH`, so that a wake-up preempts nobody, was a wrong guess: -5, +8 and +7% at 300 peers.
+
 ## Start-up
 
 1,000 peers took 66 to 68 s to become ready, nearly all in imports, because the environment had no
@@ -95,7 +136,9 @@ The final commit was not profiled; the parts are from the entries named.
 
 ## Not tried
 
-- Fewer timers: a tick of 1 s, or doubling a holder's `batch_delay` after each partial report.
+- A tick of 1 s.
+- Sending partial tallies before the cell's commit. It could hide 0.2 s, but a task's output would no
+  longer be a function of the closed sets.
 - Delta uploads for 1 Mbit/s voters: 3.9 KB against 18.7 KB, for about 5.5 ms.
 
 ## Memory over many rounds
