@@ -23,6 +23,7 @@ TALLYNET_COMMAND = (sys.executable, "-m", "tallynet")
 PATHS = {
     "status": "/v1/status",
     "genesis": "/v1/genesis",
+    "decision": "/v1/decisions/{}",
     "metrics": "/metrics",
     "vote": "/v1/rounds/{}/vote",
     "record": "/v1/rounds/{}",
@@ -67,7 +68,7 @@ class RecordingClient:
         self.recorder = recorder
         self._session = session
         self._url = entry.api_url
-        self._headers = {"Authorization": f"Bearer {entry.api_token}"}
+        self._token = entry.api_token
 
     async def send_request(
         self,
@@ -76,9 +77,10 @@ class RecordingClient:
         *,
         vote: bytes | None = None,
         variant: int | None = None,
+        token: str | None = None,
         **query: float,
     ) -> Reply:
-        """Return once the reply is durable in the history."""
+        """Return once the reply is durable. For a decision, `round_number` is its height."""
         request_id = next(_request_ids)
         fields = {"peer": self.peer, "operation": operation, "round": round_number, **query}
         if vote is not None:
@@ -87,10 +89,10 @@ class RecordingClient:
         try:
             async with self._session.request(
                 "GET" if vote is None else "PUT",
-                self._url + PATHS[operation].format(round_number),
+                self._url + PATHS[operation if vote is None else "vote"].format(round_number),
                 params=query,
                 data=vote,
-                headers=self._headers,
+                headers={"Authorization": f"Bearer {token or self._token}"},
                 timeout=aiohttp.ClientTimeout(query.get("timeout", 0) + RESPONSE_MARGIN_SECONDS),
             ) as response:
                 status, content = response.status, await response.read()
@@ -110,6 +112,10 @@ class RecordingClient:
         match operation:
             case "labels" | "genesis":
                 return {"digest": hashlib.sha256(content).hexdigest()}
+            case "decision":
+                _, previous_hash, *_ = msgspec.msgpack.decode(content)
+                digest = hashlib.sha256(content).hexdigest()
+                return {"digest": digest, "previous_hash": previous_hash.hex()}
             case "record":
                 return {"document": self.recorder.write_document(content)}
             case "tally":

@@ -10,7 +10,15 @@ from benchmarks.hosts.safety import RETAINED_ROUND_COUNT, Violations
 
 SHUTDOWN_SECONDS = 2.0  # between the death of a peer, and its mark or the death of its client
 UNAVAILABLE_KINDS = ("down", "cut_off", "disk_full", "paused")
+REMOVAL_REASON = "this peer was removed from the network"
+INVALID_VOTE_ERRORS = {
+    "vote_with_wrong_token": {(401, "unauthorized")},
+    "vote_with_wrong_length": {(400, "wrong_length")},
+    "vote_with_invalid_class": {(422, "class_out_of_range")},
+}
 DOCUMENTED_ERRORS = {
+    **INVALID_VOTE_ERRORS,
+    "decision": {(404, "not_decided"), (503, "catching_up")},
     "status": set(),
     "genesis": set(),
     "metrics": set(),
@@ -46,6 +54,8 @@ def check_replies(history: History) -> Violations:
                 and exchange.reply_time < client_end_times[exchange.client] - SHUTDOWN_SECONDS
             ):
                 yield "no_reply", exchange.describe_request()
+        elif exchange.status == 200 and exchange.operation in INVALID_VOTE_ERRORS:
+            yield "invalid_vote_acknowledged", exchange.describe_request()
         elif exchange.status not in (None, 200):
             reply = exchange.status, exchange.body.get("code")
             if reply not in DOCUMENTED_ERRORS[exchange.operation]:
@@ -104,6 +114,10 @@ def check_recovery(history: History) -> Violations:
             yield "round_not_served", detail
         if round_number > last_round - RETAINED_ROUND_COUNT and not readers["tally", round_number]:
             yield "tally_not_served", f"round {round_number}"
+    served_heights = {decision.round for decision in history.select_replies("decision")}
+    last_height = history.records[last_round]["height"] if last_round else 0
+    for height in sorted(set(range(1, last_height + 1)) - served_heights):
+        yield "decision_not_served", f"height {height}"
 
 
 def check_membership_changes(history: History) -> Violations:
@@ -112,6 +126,16 @@ def check_membership_changes(history: History) -> Violations:
     )
     for peer in expected_peers ^ history.get_registered_peers(max(history.records, default=0)):
         yield "membership_change_missing", f"peer {peer}"
+    last_statuses = {status.peer: status for status in history.select_replies("status")}
+    for peer in last_statuses.keys() & history.network.leaving_peers:
+        body = last_statuses[peer].body
+        if (body["state"], body["progress"]["reason"]) != ("catching_up", REMOVAL_REASON):
+            yield "removal_not_reported", last_statuses[peer].describe_request()
+
+
+def check_logs(history: History) -> Violations:
+    for event in history.log_errors:
+        yield "invalid_log_line", str(event)
 
 
 def check_exits(history: History) -> Violations:

@@ -16,6 +16,7 @@ def find_violations(history: History, progress_timeout_seconds: float) -> dict[s
     violations = defaultdict(list)
     for rule, evidence in chain(
         safety.check_agreement(history),
+        safety.check_decisions(history),
         safety.check_tallies(history),
         safety.check_acknowledgements(history),
         safety.check_order(history),
@@ -28,6 +29,7 @@ def find_violations(history: History, progress_timeout_seconds: float) -> dict[s
         availability.check_delay_reasons(history),
         availability.check_recovery(history),
         availability.check_membership_changes(history),
+        availability.check_logs(history),
         availability.check_exits(history),
         availability.check_full_disks(history),
     ):

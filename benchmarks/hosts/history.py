@@ -37,7 +37,7 @@ class Exchange:
 
     def get_final_round(self) -> int:
         """Return the round that the reply shows to be final, or 0."""
-        if self.status != 200 or self.operation in ("vote", "metrics", "genesis"):
+        if self.status != 200 or self.operation not in ("status", "record", "labels", "tally"):
             return 0
         if self.operation == "status":
             return self.body["last_final_round"]
@@ -76,6 +76,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     trainings: list[Training] = field(default_factory=list)
     exits: list[dict] = field(default_factory=list)  # of processes that nothing had killed
+    log_errors: list[dict] = field(default_factory=list)
 
     def get_registered_peers(self, round_number: int) -> set[int]:
         """A round without a final record has the peers of the last record, or the first peers."""
@@ -153,6 +154,7 @@ class History:
 def load_history(history_directory: Path) -> History:
     """Merge all `.jsonl` and `.jsonl.gz` files below `history_directory`."""
     networks, exchanges, marks, trainings, exits, documents = set(), [], [], [], [], {}
+    log_errors = []
     for path in sorted(history_directory.rglob("*.jsonl*")):
         requests: dict[int, Exchange] = {}
         for event in _read_events(path):
@@ -163,6 +165,8 @@ def load_history(history_directory: Path) -> History:
                     trainings.append(msgspec.convert(event, Training))
                 case "exit":
                     exits.append(event)
+                case "log_error":
+                    log_errors.append(event)
                 case "fault":
                     marks.append(event)
                 case "document":
@@ -181,7 +185,7 @@ def load_history(history_directory: Path) -> History:
     if len(networks) != 1:
         raise ValueError(f"{history_directory} has {len(networks)} networks; expected 1")
     exchanges.sort(key=lambda exchange: exchange.request_time)
-    return History(networks.pop(), exchanges, _pair_marks(marks), trainings, exits)
+    return History(networks.pop(), exchanges, _pair_marks(marks), trainings, exits, log_errors)
 
 
 def _read_events(path: Path) -> Iterator[dict]:

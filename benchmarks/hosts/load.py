@@ -56,6 +56,8 @@ class PeerLoad:
         if generator.random() < EXTRA_REQUEST_PROBABILITY:
             await self._submit_conflicting_vote(round_number + 1)
             await client.send_request("labels", round_number + 1)
+        if random.random() < EXTRA_REQUEST_PROBABILITY:
+            await self._submit_invalid_votes(round_number)
         should_repeat = generator.random() < EXTRA_REQUEST_PROBABILITY
         while True:
             status, *_ = await client.send_request(
@@ -80,6 +82,17 @@ class PeerLoad:
         await self._client.send_request(
             "vote", round_number, vote=vote, variant=CONFLICTING_VARIANT, timeout=0
         )
+
+    async def _submit_invalid_votes(self, round_number: int) -> None:
+        """The slot is still empty, so a request that had an effect would change the tally."""
+        vote = self._generate_vote(round_number, CONFLICTING_VARIANT)
+        invalid_class = self._workload.class_count.to_bytes(4, "little")
+        for operation, body, token in (
+            ("vote_with_wrong_token", vote, "wrong"),
+            ("vote_with_wrong_length", vote[:-4], None),
+            ("vote_with_invalid_class", vote[:-4] + invalid_class, None),
+        ):
+            await self._client.send_request(operation, round_number, vote=body, token=token)
 
     async def _read_results(self, round_number: int, generator: random.Random) -> None:
         client = self._client

@@ -1,6 +1,7 @@
 """After the load has ended, read every final round again from each peer of this host."""
 
 import asyncio
+import itertools
 import random
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from benchmarks.hosts.api import (
     open_clients,
 )
 from benchmarks.hosts.load import TALLY_ROW_COUNT
+from benchmarks.hosts.logs import record_log_errors
 from benchmarks.hosts.manifest import get_peer_directory, read_manifest
 from benchmarks.hosts.recorder import Recorder
 
@@ -26,6 +28,17 @@ async def read_rounds(client: RecordingClient) -> int:
         await client.send_request("labels", round_number, timeout=TIMEOUT_SECONDS)
         await client.send_request("record", round_number, timeout=TIMEOUT_SECONDS)
     return last_round
+
+
+async def read_decisions(clients: list[RecordingClient]) -> None:
+    """Read the genesis and each decision from two random peers, until neither has the height."""
+    for height in itertools.count():
+        replies = [
+            await client.send_request("decision" if height else "genesis", height)
+            for client in random.choices(clients, k=2)
+        ]
+        if all(reply.status != 200 for reply in replies):
+            return
 
 
 async def read_back(
@@ -48,6 +61,10 @@ async def read_back(
 
         rounds = range(1 + host_index, max(last_rounds) + 1, host_count)
         await asyncio.gather(*map(read_tally, rounds))
+        await read_decisions([clients[peer] for peer in running_peers])
+        for peer in clients.keys() & manifest.network.leaving_peers:
+            await clients[peer].send_request("status")
+    await record_log_errors(share_directory, manifest, recorder)
     directories = [get_peer_directory(share_directory, peer) for peer in running_peers]
     command = [
         *TALLYNET_COMMAND,

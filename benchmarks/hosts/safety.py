@@ -33,6 +33,20 @@ def check_agreement(history: History) -> Violations:
             yield "labels_differ", exchange.describe_request()
 
 
+def check_decisions(history: History) -> Violations:
+    """The decisions form one hash chain from the genesis, and each record names its decision."""
+    replies = history.select_replies("genesis") + history.select_replies("decision")
+    digests = {reply.round: reply.body["digest"] for reply in replies}  # by height; genesis at 0
+    for reply in replies:
+        if reply.body["digest"] != digests[reply.round]:
+            yield "decisions_differ", reply.describe_request()
+        if reply.body.get("previous_hash") != digests.get(reply.round - 1):
+            yield "hash_chain_broken", reply.describe_request()
+    for round_number, record in history.records.items():
+        if digests.get(record["height"]) not in (None, record["decision_hash"]):
+            yield "decisions_differ", f"round {round_number}: decision_hash of the record"
+
+
 def check_tallies(history: History) -> Violations:
     reads = history.select_replies("tally")
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
@@ -87,6 +101,11 @@ def check_acknowledgements(history: History) -> Violations:
         is_refused = exchange.body["code"] == "round_closed" and is_counted(history, exchange)
         if is_refused and not _is_forgotten(history, exchange):
             yield "counted_vote_refused", exchange.describe_request()
+        if exchange.body["code"] == "already_voted" and not any(
+            other.digest != exchange.digest and other.request_time < exchange.reply_time
+            for other in history.submissions.get((exchange.round, exchange.peer), [])
+        ):
+            yield "refused_without_conflict", exchange.describe_request()
     for round_number, record in history.records.items():
         attempts = [entry["attempt"] for entry in record["aborted_attempts"] if entry["reason"]]
         if attempts != list(range(1, record["attempt"])):

@@ -1,6 +1,7 @@
 """Self-test: a correct history passes, and each rule fails on a history that breaks it."""
 
 import asyncio
+import json
 import re
 from collections import Counter
 from collections.abc import Callable
@@ -14,6 +15,7 @@ import pytest
 from benchmarks.hosts import availability, safety
 from benchmarks.hosts.check import find_violations
 from benchmarks.hosts.history import Exchange, Fault, History, Training, load_history
+from benchmarks.hosts.logs import find_log_errors
 from benchmarks.hosts.manifest import Network, get_own_cohort
 from benchmarks.hosts.recorder import Recorder
 from benchmarks.hosts.tallies import (
@@ -57,7 +59,7 @@ def build_status(
 
 def build_history(counted_votes=None, participants=PEERS, averaged_probe_count=40) -> History:
     """Five peers vote in two rounds. The parameters change what round 1 counts and lists."""
-    exchanges, trainings, chain = [], [], ""
+    exchanges, trainings, chain = [build_exchange(0, "genesis", 0, 1000, {"digest": "0"})], [], ""
     for number in (1, 2):
         listed_peers = list(participants if number == 1 else PEERS)
         votes = counted_votes if counted_votes and number == 1 else [(p, 0) for p in listed_peers]
@@ -82,7 +84,11 @@ def build_history(counted_votes=None, participants=PEERS, averaged_probe_count=4
             "tally_digest": compute_tally_digest(tally, [0, 70, 140], 2),
             "tally_part_starts": [0, 70, 140],
             "tally_digest_radix": 2,
+            "height": number,
+            "decision_hash": str(number),
         }
+        decision = {"digest": str(number), "previous_hash": str(number - 1)}
+        exchanges += [build_exchange(peer, "decision", number, 1000, decision) for peer in (0, 1)]
         for peer in PEERS:
             exchanges.append(build_vote(peer, number, VOTE_TIME + offset))
             for time in (FINAL_TIME + offset, 1000):
@@ -150,6 +156,11 @@ ALL_VOTES = [(peer, 0) for peer in PEERS]
 VIOLATING_HISTORIES: list[tuple[str, History]] = [
     ("records_differ", edit_last_reply("record", participants=[0, 1, 2])),
     ("labels_differ", edit_last_reply("labels", digest="0")),
+    ("decisions_differ", edit_last_reply("decision", digest="0")),
+    ("decisions_differ", edit_body("record", decision_hash="0")),
+    ("hash_chain_broken", edit_body("genesis", digest="1")),
+    ("hash_chain_broken", edit_last_reply("decision", previous_hash="0")),
+    ("decision_not_served", remove_exchanges(lambda e: e.operation == "decision")),
     ("participant_repeated", build_history(participants=[*PEERS, 0])),
     ("counted_without_submission", remove_exchanges(lambda e: e.peer == 0 and e.variant == 0)),
     (
@@ -171,6 +182,14 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
     (
         "counted_vote_refused",
         add_events(build_error("vote", 1, 16, 409, "round_closed", variant=0)),
+    ),
+    ("refused_without_conflict", add_events(build_error("vote", 1, 5, 409, "already_voted"))),
+    ("invalid_vote_acknowledged", add_events(build_exchange(0, "vote_with_wrong_token", 1, 5, {}))),
+    ("undocumented_reply", add_events(build_exchange(0, "vote_with_wrong_length", 1, 5, {}, 202))),
+    ("invalid_log_line", replace(build_history(), log_errors=[{"peer": 0, "line": 1}])),
+    (
+        "removal_not_reported",
+        add_events(build_status(0, 30, 2), history=unregister_leaving_peer(2)),
     ),
     ("abort_not_recorded", edit_body("record", attempt=2)),
     ("round_missing", remove_exchanges(lambda e: e.round == 1)),
@@ -253,6 +272,14 @@ def test_violation_is_reported(rule: str, history: History) -> None:
 def test_every_rule_has_a_violating_history() -> None:
     source = "".join(Path(module.__file__).read_text() for module in (safety, availability))
     assert set(re.findall(r'yield \(?\s*"(\w+)"', source)) == dict(VIOLATING_HISTORIES).keys()
+
+
+def test_log_lines_with_a_secret_an_error_or_another_format_are_reported() -> None:
+    key, entry = bytes(range(32)), {"time": 1, "level": "info", "peer": 0, "event": "started"}
+    edits = {}, {"reason": "Bearer secret"}, {"reason": key.hex()}, {"reason": repr(key)}
+    lines = [json.dumps(entry | edit) for edit in (*edits, {"level": "error"})]
+    errors = find_log_errors("\n".join([*lines, "{}", "Traceback"]), "secret", key)
+    assert [line_number for line_number, _ in errors] == [2, 3, 4, 5, 6, 7]
 
 
 def test_labels_equal_naive_majority() -> None:
