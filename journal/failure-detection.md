@@ -145,6 +145,9 @@ quarter of the cores. Phases are in seconds from the first vote.
   since an empty Accept has such a reply too. It now applies only after an adoption.
 - **One voter's dials timed out**, and its lost fragments were requested after 4 s; now after 2 s.
 
-Round 1 still misses its 15 s. Its admission is 4.0 s in the simulator, where peers do not share cores;
-here a tenth of the thin voters began their 3 s upload only after 2.4 to 5 s. In the tally, adjacent lost
+One run of dbdf9b7 without tracing, also with other load, took 13.7, 23.1 and 6.9 s in its three rounds,
+against 19.6, 26.1 and 7.9 s on 0fa32ac. That commit has other speed changes too.
+
+Round 1 has little margin. Its admission is 4.0 s in the simulator, where peers do not share cores; in the
+traces, a tenth of the thin voters began their 3 s upload only after 2.4 to 5 s. In the tally, adjacent lost
 slices go to one 1 Mbit/s substitute, which counted up to three. Spreading them was not tried.

@@ -141,4 +141,4 @@ seeds pass on that commit with this change alone.
 Seed 72794 was the only failure of seeds 70,000 to 77,999 on 248ddae. One peer served three relay nodes.
 The chunks of each waited behind those of the others, so its timer expired and they were sent again: over
 28 chunks on that link in place of 12. Two Accepts of over 60 s each then missed the deadline. A new chunk
-to or from a peer now restarts the timers of all its nodes.
+to or from a peer now restarts the timers of all its nodes. Seeds 90,000 to 97,999 pass on 6105408.
