@@ -141,6 +141,8 @@ quarter of the cores. Phases are in seconds from the first vote.
   run, the unacknowledged vote of one killed peer was then not carried over.
 - **Carrying votes before phase 1 first made it worse.** The `AdmitRequest`s of running voters took over
   2 s, so 647 votes were carried for 300 absent voters. Running voters now get 8 s.
+  A leader that took over later in the attempt also carried the admitted votes, since it knew of none
+  before phase 1 (simulated, 25 peers: 11 of 12 votes). It now skips those in its own log.
 - **Taking any reply without progress for a gap in the log** sent 400 to 600 needless copies an attempt,
   since an empty Accept has such a reply too. It now applies only after an adoption.
 - **One voter's dials timed out**, and its lost fragments were requested after 4 s; now after 2 s.

@@ -159,3 +159,19 @@ def test_vote_of_an_absent_voter_is_carried_before_phase_1_has_ended():
     submit_votes(simulation, list_running_peers(simulation))
     simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
     assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1
+
+
+def test_new_cell_leader_carries_no_vote_that_is_already_admitted():
+    timing = Timing(membership_delay_seconds=1, measurement_interval_seconds=0)
+    simulation = start_network(24, timing)
+    admit_votes(simulation, range(12))
+    join_peers(simulation, 1)
+    simulation.scheduler.advance_time(20)
+    epoch = simulation.chain.epoch
+    leader, _, *others = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    absent_voter, last_voter = min(others), max(others)
+    simulation.stop_peers([leader, absent_voter])
+    admit_votes(simulation, [last_voter])
+    simulation.scheduler.advance_time(20)
+
+    assert (epoch.attempt, simulation.count_marks()[Mark.VOTE_CARRIED]) == (2, 0)

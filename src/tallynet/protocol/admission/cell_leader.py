@@ -176,7 +176,7 @@ class CellLeader:
                 self._carry.request_votes(self._log.proposed.admissions)
                 self._propose_entry()
             elif not (is_closed or self._should_close):  # phase 1 is slow on new connections
-                self._carry.request_votes(self._log.committed.admissions)
+                self._carry.request_votes(self._log.read_accepted_admissions())
         self._send_report()
 
     def _take_role(self, is_voting: bool) -> None:

@@ -59,6 +59,10 @@ class CellReplicator:
         leader = self._leader
         return leader is not None and leader.is_blocked(self._context.detector.suspected)
 
+    def read_accepted_admissions(self) -> Admissions:
+        """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
+        return CellState(self._acceptor.state.log.entries).admissions
+
     def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
         """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
         leader = self._leader
