@@ -139,7 +139,7 @@ class Supervisor:
         final = Final(self.admitted, compute_vector_digest(output.labels), output.digest, coverages)
         return final, self._tallier.codec.encode_labels(output.labels)
 
-    def find_obstacle(self) -> tuple[Mark, str] | None:
+    def find_abort_cause(self) -> tuple[Mark, str] | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""
         now, timing = self._context.now, self._context.timing
         blocked_cells = self._leaderless_cells | {
@@ -235,8 +235,8 @@ class Supervisor:
         reachable_count, quorum = len(self.reachable), self._quorum
         if not self.is_quorum_reachable:
             reason = f"{reachable_count} peers are reachable; a decision needs {quorum}"
-        elif obstacle := self.find_obstacle():
-            reason = obstacle[1]
+        elif cause := self.find_abort_cause():
+            reason = cause[1]
         elif self._closed_time < math.inf:
             reason = "the votes are being tallied and the result decided"
         elif self._should_close:

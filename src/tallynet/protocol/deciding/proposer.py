@@ -255,7 +255,7 @@ class Proposer:
         return None
 
     def _build_abort(self, leader: Leader) -> Abort | None:
-        cause = self.supervisor.find_obstacle() or self._find_cause_to_renew(leader)
+        cause = self.supervisor.find_abort_cause() or self._find_cause_to_renew(leader)
         if cause is None:
             self._stable_time = math.inf
             return None
