@@ -122,3 +122,9 @@ def test_two_equally_delayed_samples_do_not_correct_a_right_hint():
     delays = iter([(0.65, 0)] * 2)
     peer = MeteredPeer(256, 256, lambda _: next(delays, (0, 0)))
     assert not any(peer.run_until(time) for time in range(30))
+
+
+def test_replies_that_arrive_together_once_do_not_end_the_measurement_of_a_high_hint():
+    delays = iter([(0.1, 0)])
+    peer = MeteredPeer(10_000, 1_000, lambda _: next(delays, (0, 0)))
+    assert peer.run_until(10) == pytest.approx(1_000, rel=0.01)

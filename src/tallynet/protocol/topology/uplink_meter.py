@@ -162,12 +162,13 @@ class UplinkMeter:
         kbps = _compute_kbps(minima.padded_seconds - minima.empty_seconds)
         lower_bound, registered_kbps = _compute_kbps(minima.padded_seconds), self._registered_kbps
         is_match = _is_within_factor(kbps, registered_kbps, CONFIRMATION_FACTOR)
-        has_converged = is_match or measurement.has_repeated_minima
+        is_plausible = kbps <= lower_bound * MAX_GAIN_OVER_BOUND
+        has_converged = (is_match and is_plausible) or measurement.has_repeated_minima
         gain = MAX_GAIN_OVER_BOUND if has_converged else UNCONVERGED_GAIN_OVER_BOUND
         estimated_kbps = min(kbps, max(lower_bound * gain, registered_kbps))
         if has_converged or sample_count == len(SAMPLE_DELAYS_SECONDS):
             self._estimated_kbps = estimated_kbps
-            self._end_measurement(is_conclusive=has_converged and kbps <= lower_bound * gain)
+            self._end_measurement(is_conclusive=has_converged and is_plausible)
         else:
             if not registered_kbps:  # a low estimate gives a better layout than no rate
                 self._estimated_kbps = max(self._estimated_kbps, estimated_kbps)
