@@ -56,3 +56,14 @@ first two cases were counted too, in 5.7 and 8.2 s.
 
 Most of the remaining delay is probably the upload that was lost with its connection. It is repeated only
 when the leader asks for it.
+
+## An idle phone
+
+A phone that has not voted yet notices a new public address at its next ping, up to 10 s later, and can miss a
+round that waits only for it. No acknowledged vote is affected. None of these options is built:
+
+| option | cost |
+| --- | --- |
+| Ping every 3 s while the round lacks this phone's vote | A round is open all day, so the radio never sleeps. |
+| Wait 15 s, not 8 s, for a silent outbound-only peer | 7 s more in every round in which one phone has gone offline. |
+| Ping when the leader's pings stop | It covers only a change after the leader's first ping, and reconnects about when the leader suspects the phone. |

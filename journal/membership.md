@@ -34,3 +34,5 @@ The figures are in `docs/operations.md`. No frame came near the limit of 48 MiB.
   The source's answers to pings wait behind the page, so the device suspects it and asks another. Counting
   each record of a long frame as activity gave 36 s and 4.3 MB. Not repeating a page that is in transit
   gave 32 s and 2.8 MB on top of that. One run each.
+- Wrong guess: `FramesInTransit` has made `CatchUp._page_times` redundant. It drops only equal frames, and a page
+  carries its sender's height. While rounds continue, each repeated request would queue another copy.

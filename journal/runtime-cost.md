@@ -82,8 +82,8 @@ and the protocol decides how many there are.
 ## Many rounds
 
 `benchmarks/endurance.py` on `6c012cd`, one run: the mean PSS of 20 peers was 37.5, 37.9, 38.6 and
-39.0 MB at rounds 50, 100, 300 and 500. The remaining 3 KB a round are not explained; the key index
-grows by three entries a round. Votes, fragments and closed sets stay at 1.75 MB from round 150. The
+39.0 MB at rounds 50, 100, 300 and 500. [memory-growth.md](memory-growth.md) explains
+that growth. Votes, fragments and closed sets stay at 1.75 MB from round 150. The
 file grows by 4 KB a round, of which 3.5 KB are labels and decisions.
 
 The peer that missed 500 rounds was ready after 4.3 s and 132 KB, its own start included. Reading all

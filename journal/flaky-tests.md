@@ -1,0 +1,24 @@
+# Tests that failed at random
+
+## Method
+
+The tests with real processes or sockets ran with 4 to 10 workers on two to four cores, under other load.
+A second kind of run also stopped each process at random, about every 7 s for 0.1 to 2.5 s.
+
+| fault | evidence | change |
+| --- | --- | --- |
+| The leak test's sample varied | CI | memory-growth.md |
+| `test_peer_that_cannot_write…` expected a fourth vote to count, with a quorum of 3 and a straggler timeout of 0.2 s | the first run with pauses | No straggler timeout: the round must close by suspecting the peer |
+| `test_signed_removal_takes_effect` had the same race once the quorum fell to 2 | reading | A quorum of 3 throughout |
+| A stall of the test process expired the connect timeout of 4 s, in a test that expects no failure | once under load; 19 of 61 runs with stalls of 4.5 s | Such a timeout applies only if the test sets it: 0 of 82 |
+| The runtime's tests released an ephemeral port before their peer listened on it | reading | Reserved blocks, as in the cluster's tests |
+| Two demos chose the same port before either listened | reading: 3% for two that start together | Adjacent ports, 0.4%. It still happened once when eight test workers ran demos at once. |
+
+Afterwards, seven runs with pauses had no failure; four of them included the demo and the learners.
+
+## Wrong leads
+
+- Peers and workers died during the first runs with pauses. The kernel sends SIGHUP to a process group that
+  becomes orphaned while one member is stopped, so the pauses caused that.
+- An integer `straggler_timeout_seconds` changes the genesis digest when a peer decodes it as a float.
+  `create_cluster` converts it; the runtime's test support does not.
