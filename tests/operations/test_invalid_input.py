@@ -9,6 +9,7 @@ import pytest
 from tallynet.protocol import messages
 from tallynet.protocol.admission.cell_log import get_vote_id
 from tallynet.protocol.marks import Mark
+from tallynet.protocol.timing import Timing
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.codec import VectorCodec
@@ -67,12 +68,13 @@ def test_replayed_messages_change_no_round():
 @pytest.mark.parametrize("is_holder_lost", [False, True])
 def test_undecodable_uploads_do_not_stop_rounds(is_holder_lost):
     members = [build_member(index, accepts_inbound=index > 0) for index in range(PEER_COUNT)]
-    simulation = start_network(members)
+    # Measurements would connect the voter to more holders, which could then get its intact slice.
+    simulation = start_network(members, Timing(measurement_interval_seconds=0))
     voters = set(range(PEER_COUNT))
 
     def corrupt_uploads(process, destination, frame):
         for index, message in enumerate(frame):
-            if isinstance(message, messages.Upload):
+            if process.index == 0 and isinstance(message, messages.Upload):
                 slices = [b"\xff" * 20] * len(message.slices)
                 frame[index] = messages.Upload(message.height, message.vote_id, slices)
 
