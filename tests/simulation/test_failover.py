@@ -9,9 +9,12 @@ from msgspec import structs
 from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol import messages
+from tallynet.protocol.admission.cell_log import CellEntry, compute_log_hash
 from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
 from tallynet.protocol.interface import Table
 from tallynet.protocol.marks import Mark
+from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
+from tallynet.protocol.serialization import encode_value
 from tallynet.protocol.timing import Timing
 from tallynet.protocol.topology import layout
 from tallynet.simulation.network import Cut
@@ -200,6 +203,20 @@ def test_new_cell_leader_sends_its_log_only_to_the_holder_that_lacks_it():
 
     assert recipients == [lagging_holder]
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 24
+
+
+@pytest.mark.parametrize(("adopted_voter", "expected_counter"), [(0, 101), (1, 100)])
+def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_counter):
+    simulation = start_network(3)
+    peer, now = simulation.nodes[0].process.peer, simulation.scheduler.now
+    logs = [(encode_value(CellEntry({voter: bytes(8)})),) for voter in range(2)]
+    peer.handle_message(1, messages.CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0])), now)
+    log_hash = compute_log_hash(logs[adopted_voter])
+    peer.handle_message(2, messages.CellAdopt(2, Ballot(101, 2, 0), 1, log_hash), now)
+
+    state = read_acceptor_state(peer._context.disk, 2, CELL_LOG)
+    assert (state.promised.counter, state.log.entries) == (101, logs[0])
+    assert state.log.ballot.counter == expected_counter
 
 
 def test_cell_leader_repeats_no_entry_while_replies_arrive():
