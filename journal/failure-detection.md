@@ -145,6 +145,9 @@ quarter of the cores. Phases are in seconds from the first vote.
   before phase 1 (simulated, 25 peers: 11 of 12 votes). It now skips those in its own log.
 - **Taking any reply without progress for a gap in the log** sent 400 to 600 needless copies an attempt,
   since an empty Accept has such a reply too. It now applies only after an adoption.
+- **Taking any connection failure for a failed dial** closed the cells without a healthy voter whose
+  connection was reset once (simulated: 20 of 20 seeds). Only a failure of a suspected peer counts now.
+  A reset more than 2 s after the voting began still has that effect if all others have voted.
 - **One voter's dials timed out**, and its lost fragments were requested after 4 s; now after 2 s.
 
 One run of dbdf9b7 without tracing, also with other load, took 13.7, 23.1 and 6.9 s in its three rounds,

@@ -178,3 +178,12 @@ def test_round_waits_for_a_voter_whose_suspicion_is_older_than_the_voting():
     simulation.network.lost_types.clear()
     assert simulation.last_final_round == 0
     assert len(run_round(simulation, [voter]).counted) == 20
+
+
+def test_round_waits_for_a_voter_whose_connection_is_reset_once():
+    simulation, voter = start_network_with_last_voter()
+    admit_votes(simulation, set(simulation.nodes) - {voter})
+    simulation.network.fail_connection(get_status(simulation, voter).cell_leader, voter)
+    simulation.scheduler.advance_time(3)
+    assert simulation.last_final_round == 0
+    assert len(run_round(simulation, [voter]).counted) == 20

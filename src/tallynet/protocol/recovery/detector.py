@@ -44,7 +44,7 @@ class FailureDetector:
         self._watches: dict[int, _Watch] = {}
         self._heard_times: dict[int, float] = {}
         self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
-        self._failure_times: dict[int, float] = {}  # when a connection last failed
+        self._failure_times: dict[int, float] = {}  # when a failure last confirmed a suspicion
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
@@ -149,8 +149,9 @@ class FailureDetector:
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
     def handle_connection_failure(self, peer: int) -> None:
-        self._failure_times[peer] = self._context.now
-        if peer != self._context.index and peer not in self.suspected:
+        if peer in self.suspected:  # the first failure may be the reset of a single connection
+            self._failure_times[peer] = self._context.now
+        elif peer != self._context.index:
             self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             self._watches.pop(peer, None)  # the next watch pings at once
 
