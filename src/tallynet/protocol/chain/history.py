@@ -44,7 +44,7 @@ class History:
         self._aborted_rounds = array("q")  # the round of each abort
         self._partition_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each partition
         self._membership_heights = array("q")  # of the decisions that change the registry
-        self._removal_heights = array("q")  # of those that remove a peer
+        self._removal_heights: dict[int, int] = {}  # by removed peer
         self._registry = build_registry(genesis.members)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
         while (decision := self.read_decision(self.height)) is not None:
@@ -76,8 +76,7 @@ class History:
 
     def read_removal(self, peer: int) -> Removal:
         """Return the operator's order for `peer`, which a decision has removed."""
-        decisions = map(self.get_decision, reversed(self._removal_heights))
-        removals = (removal for decision in decisions for removal in decision.removals)
+        removals = self.get_decision(self._removal_heights[peer]).removals
         return next(removal for removal in removals if removal.index == peer)
 
     def append_decisions(self, decisions: list[Decision]) -> None:
@@ -113,8 +112,8 @@ class History:
             self._aborted_rounds.append(decision.round_number)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
-        if decision.removals:
-            self._removal_heights.append(decision.height)
+        for removal in decision.removals:
+            self._removal_heights[removal.index] = decision.height
         self.height += 1
         if decision.is_rebalance:
             self._partition_heights.append(self.height)
