@@ -36,3 +36,33 @@ The target is a mean upload of 3.75 V. The simulated upload at 1,000 peers is 4.
 Reaching it takes about 63 slices. The fastest 30% are 37 of a cell's 99 holders, which leaves 62
 fragments at best, and 54 of a vote that was just admitted. So the target and the durability promise exclude each other in this design, and the
 promise wins. The reference design's estimate of 3.2 to 3.5 V has no room for a label vector of 1 V.
+
+## A second look
+
+Real peers sent 4.7 V in round 2, not the simulated 4.2 V. The difference was TCP's retransmissions
+(dispersal.md, "Pacing"); the protocol repeated no fragment, tally or chunk. Without them, 1,000
+traced peers send 4.27 V in round 3 (seed 3):
+
+| part | V |
+| --- | --- |
+| slices and parity, 100 of 50 | 2.01 |
+| labels | 0.97 |
+| partial tallies | 0.66 |
+| thin voters' copies | 0.20 |
+| control messages and framing | 0.06 |
+| TCP/IP headers of 663 packets | 0.37 |
+| retransmitted payload | 0.01 |
+
+The conclusion holds, but the loss of the fastest peers is not the tightest limit. A *random* loss of
+30% makes some cell unreadable once in 45,000 times with 50 slices, once in 1,060 with 54, and in 30%
+of the cases with 63 (hypergeometric). Other options, all calculated and none built:
+
+| option | gain, V | why not |
+| --- | --- | --- |
+| Cells of 200 holders and 109 slices | 0.17 of parity and 0.07 of tallies, less 0.09 of headers | Twice the connections and messages. Cells of 400 allow no higher rate for a vote that was just admitted. |
+| Labels at their entropy, 0.88 V: ties go to the lowest class | 0.09 | It fits this generator only. |
+| Partial tallies at their entropy, 0.63 V | 0.03 | It takes the slower code that codec.md replaced. |
+| Counting the voter's own copy | 0 | A random loss takes 30% of the voters too. |
+| Parity for the tally in place of the votes | about 0.25 | The loss of one voter and one holder during a round would abort it. |
+
+The first three together give about 4.0 V. No option that keeps the promise reaches 3.75 V.

@@ -24,7 +24,33 @@ little. speed.md has the profile.
 
 A dispersal writes to 96 connections at once, so TCP's congestion control does not limit its sum, and
 an incompressible vote is three times a link's queue. It is paced by the registered uplink after a
-burst of 48 KB. This was built from the start, and not measured by itself.
+burst of 48 KB or 0.25 s. This was built from the start, and not measured by itself.
+
+That burst only kept the queue from overflowing. `TCP_INFO` of 1,000 peers showed 0.49 V a peer
+retransmitted in round 2 of `random_votes`: 70 segments, of which 55 were reported back as duplicates,
+and 57 tail loss probes. A probe is sent after two round trips, here 80 to 240 ms, and the burst queued
+segments for 250 to 380 ms. The pacing also left no room for acknowledgements. The fleet simulator does
+not model these probes.
+
+Rounds 2 and 3 of `random_votes` at 100 peers, single runs on a machine with other load:
+
+| option | mean upload, V | retransmitted in round 3, V | p99, s |
+| --- | --- | --- | --- |
+| burst of 0.25 s or 48 KB, the whole rate | 3.88, 3.63 | 0.28 | 7.4, 6.9 |
+| **burst of 50 ms for large fragments, 88% of the rate** | 3.43, 3.44 | 0.01 | 6.0, 6.2 |
+| the same, and each disperser starts at another holder | 3.47, 3.47 | 0.03 | 6.1, 6.0 |
+
+The burst and the share were not measured separately. The guess that simultaneous messages overload
+one holder's downlink was wrong. Small fragments keep the long burst, since a short one costs a
+wake-up every 25 ms and `keyboard` is CPU-bound.
+
+At 1,000 peers, rounds 1 to 3, with tracing and other load:
+
+| | mean upload, V | worst upload, V | worst download, V | CPU in round 2, ms |
+| --- | --- | --- | --- | --- |
+| before, seed 7, two rounds | 4.90, 4.69 | 11.1, 11.4 | 12.0, 11.2 | 121 |
+| after, seed 7 | 4.47, 4.33, 4.29 | 10.7, 10.7, 10.7 | 11.0, 10.8, 10.8 | 156 |
+| after, seed 3 | 4.46, 4.29, 4.27 | 10.6, 10.7, 10.7 | 11.1, 10.8, 10.7 | 158 |
 
 ## Signatures
 
