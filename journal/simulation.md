@@ -142,3 +142,17 @@ Seed 72794 was the only failure of seeds 70,000 to 77,999 on 248ddae. One peer s
 The chunks of each waited behind those of the others, so its timer expired and they were sent again: over
 28 chunks on that link in place of 12. Two Accepts of over 60 s each then missed the deadline. A new chunk
 to or from a peer now restarts the timers of all its nodes. Seeds 90,000 to 97,999 pass on 6105408.
+
+## Two delays in 40,000 new seeds
+
+Both are of seeds 1,000,000 to 1,039,999 on 9cb7c2d, and neither gave a wrong result.
+
+- **1010810.** Reports of a lost vote went to a dead proposer until the tally's timeout. The reporter
+  selected the proposer once in 2 s, a watch lasts 2 s, and so the watch never led to a suspicion. It now
+  selects on every tick. The first guess was a proposer that is alive but blocked; routing the reports
+  through the cell leaders made the seed pass too, but left the cause, and was dropped.
+- **1032852.** With a bare quorum and 2 s a chunk, an Accept took 50 s. A rival preempted it at the end,
+  adopted the proposal, and sent all chunks again. An Accept now carries its entry's hash. A node that
+  has accepted that entry needs no chunks, and sends its children none until a reply shows that they
+  lack some, which costs such a child 1 s. Sending the chunks once for each peer, not for each node,
+  would halve this seed's transfers, and was not built.

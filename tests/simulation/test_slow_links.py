@@ -4,7 +4,7 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import HistoryPage, HistoryRequest, RelayChunk
+from tallynet.protocol.messages import HistoryPage, HistoryRequest, RelayChunk, RelayReply
 from tallynet.protocol.recovery import catch_up
 from tallynet.protocol.timing import Timing
 from tallynet.simulation.network import Cut
@@ -98,3 +98,35 @@ def test_slow_proposal_is_sent_once_to_a_substitute_of_several_relays(stopped_co
         chunk_counts.append(message_counts[RelayChunk])
 
     assert chunk_counts[0] == chunk_counts[1] > 0
+
+
+@pytest.mark.parametrize("uninformed_count", [0, 4])
+def test_adopted_proposal_is_sent_only_to_peers_that_lack_it(uninformed_count):
+    simulation = start_slow_network(21, 0, chunk_seconds=0, quorum_percent=90)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    proposer = next(layout.iterate_proposers(height))
+    uninformed_peers = set(layout.cells[0].holders[::-1][:uninformed_count])
+
+    def drop_messages(_, destination, frame):
+        frame[:] = [
+            message
+            for message in frame
+            if not (isinstance(message, RelayReply) and message.is_accept)
+            and not (isinstance(message, RelayChunk) and destination in uninformed_peers)
+        ]
+
+    simulation.hooks.on_send.insert(0, drop_messages)
+    submit_votes(simulation, range(21))
+    simulation.scheduler.advance_time(5)
+    simulation.stop_peers([proposer])
+    simulation.hooks.on_send.remove(drop_messages)
+    receivers = set()
+    simulation.hooks.on_send.append(
+        lambda _, destination, frame: receivers.update(
+            destination for message in frame if isinstance(message, RelayChunk)
+        )
+    )
+    simulation.wait_for_round(1, 60)
+
+    assert count_marks(simulation, Mark.DECISION_ADOPTED) > 0
+    assert receivers == uninformed_peers

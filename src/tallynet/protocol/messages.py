@@ -280,6 +280,7 @@ class RelayRequest(AttemptMessage, tag=28):
     request: Request
     unreachable: PeerSet
     tail_count: Natural = 0  # the number of `RelayChunk`s that continue the entry of an Accept
+    entry_hash: bytes = b""  # of an Accept with further chunks
 
 
 class RelayChunk(AttemptMessage, tag=32):

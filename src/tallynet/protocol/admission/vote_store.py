@@ -111,11 +111,13 @@ class VoteStore:
         Repeat the call on every tick while the loss lasts: one search can outlast a report.
         """
         context, height = self._context, self.epoch.height
-        if context.height == height and context.now >= self._report_time:
+        if context.height != height:
+            return
+        proposer = context.detector.select_peer(self.epoch.layout.iterate_proposers(height))
+        if context.now >= self._report_time:
             self._report_time = context.now + context.timing.retry_delay_seconds
             is_vote = isinstance(message, VoteLost)
             context.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
-            proposer = context.detector.select_peer(self.epoch.layout.iterate_proposers(height))
             if proposer is not None:
                 context.send_message(proposer, message)
 

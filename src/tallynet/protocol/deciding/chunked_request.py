@@ -7,6 +7,7 @@ at the same time. See journal/label-delivery.md.
 from dataclasses import dataclass, field
 
 from tallynet.consensus.messages import Accept, Request
+from tallynet.protocol.admission.cell_log import compute_entry_hash
 from tallynet.protocol.serialization import RemoteProtocolError
 
 MAX_CHUNK_COUNT = 4_096
@@ -16,6 +17,7 @@ MAX_CHUNK_COUNT = 4_096
 class ChunkedRequest:
     head: Request  # of an Accept: with the first chunk of its entry
     tail_count: int = 0  # the number of further chunks
+    entry_hash: bytes = b""  # of the whole entry, if there are further chunks
     tail: list[bytes] = field(default_factory=list)  # those that have arrived
 
     def __post_init__(self) -> None:
@@ -30,7 +32,8 @@ class ChunkedRequest:
         (entry,) = request.entries
         size = max(chunk_bytes, -(-len(entry) // MAX_CHUNK_COUNT))
         first, *tail = (entry[start : start + size] for start in range(0, len(entry), size))
-        return cls(Accept(request.ballot, request.start, (first,)), len(tail), tail)
+        entry_hash = compute_entry_hash(entry) if tail else b""
+        return cls(Accept(request.ballot, request.start, (first,)), len(tail), entry_hash, tail)
 
     @property
     def is_complete(self) -> bool:

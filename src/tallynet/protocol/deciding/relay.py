@@ -46,6 +46,8 @@ class _Broadcast:
     reply_time: float = math.inf  # finite while there are replies to pass on
     servers: dict[int, int] = field(default_factory=dict)  # by child node
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
+    # Children that probably have the proposal. They get chunks only after a reply that lacks some.
+    withheld_nodes: set[int] = field(default_factory=set)
 
     @property
     def ballot(self) -> Ballot:
@@ -98,7 +100,7 @@ class Relay:
             if current is not None and self._should_defer(current, sender):
                 self._context.count_mark(Mark.BALLOT_DEFERRED)
                 return  # a rival's ballot would waste the transfer; the sender repeats its request
-            chunks = ChunkedRequest(request, message.tail_count)
+            chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
             self._start_node(node, chunks, message.unreachable, send_reply)
         elif position == (current.ballot, current.is_accept):
             current.send_reply = send_reply
@@ -138,6 +140,9 @@ class Relay:
             if has_responders or has_chunks:
                 broadcast.retries.postpone_send(message.node)
             broadcast.chunk_counts[message.node] = message.chunk_count
+            if message.node in broadcast.withheld_nodes:
+                broadcast.withheld_nodes.remove(message.node)
+                self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
             broadcast.lacking_labels |= message.lacking_labels
             self._merge_reply(broadcast, message.node, message.reply, message.is_complete)
 
@@ -203,6 +208,8 @@ class Relay:
         broadcast = self._broadcasts[node] = _Broadcast(
             node, chunks, send_reply, Reply(chunks.head.ballot), pending_nodes, Retries(context)
         )
+        if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
+            broadcast.chunks, broadcast.withheld_nodes = accepted_chunks, set(pending_nodes)
         broadcast.shared_suspicions = suspicions
         broadcast.expiry = context.now + context.timing.demand_lease_seconds
         context.detector.adopt_suspicions(suspicions)
@@ -213,6 +220,15 @@ class Relay:
             broadcast.unreachable = PeerSet.from_indices([self._layout.ranked[node]])
         self._forward_request(broadcast)
         self._deliver_request(broadcast)
+
+    def _find_accepted_chunks(self, chunks: ChunkedRequest) -> ChunkedRequest | None:
+        """Return the complete request, if this peer has accepted its proposal in any ballot."""
+        head, entries = chunks.head, self._acceptor.state.log.entries
+        if not (isinstance(head, Accept) and entries):
+            return None
+        accept = Accept(head.ballot, head.start, entries)
+        accepted = ChunkedRequest.split_request(accept, self._context.settings.relay_chunk_bytes)
+        return accepted if accepted.tail and accepted.entry_hash == chunks.entry_hash else None
 
     def _deliver_request(self, broadcast: _Broadcast) -> None:
         """Pass the request to this peer's acceptor, if this is its own node and all is here."""
@@ -242,12 +258,21 @@ class Relay:
                 suspicions = broadcast.shared_suspicions
                 if not self._layout.get_child_nodes(child):
                     suspicions = NO_PEERS
-                head, tail_count = broadcast.chunks.head, broadcast.chunks.tail_count
-                message = RelayRequest(self._height, child, head, suspicions, tail_count)
+                chunks = broadcast.chunks
+                message = RelayRequest(
+                    self._height,
+                    child,
+                    chunks.head,
+                    suspicions,
+                    chunks.tail_count,
+                    chunks.entry_hash,
+                )
                 context.send_message(server, message)
                 self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
 
     def _send_chunks(self, broadcast: _Broadcast, child: int, server: int, start: int) -> None:
+        if child in broadcast.withheld_nodes:
+            return
         for index, data in enumerate(broadcast.chunks.tail[start:], start):
             chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
             self._context.send_message(server, chunk)
