@@ -156,3 +156,11 @@ Both are of seeds 1,000,000 to 1,039,999 on 9cb7c2d, and neither gave a wrong re
   has accepted that entry needs no chunks, and sends its children none until a reply shows that they
   lack some, which costs such a child 1 s. Sending the chunks once for each peer, not for each node,
   would halve this seed's transfers, and was not built.
+
+## A removed parent that still answers
+
+Seed 1040038 was the only failure of seeds 1,040,000 to 1,079,999 on 9d43520. An outbound-only peer
+restarted at an old height. Its cell leader and its relay parent there were one peer, which had been
+removed meanwhile, and so could never catch up. It answered every ping, so the gossip never went to
+another peer, and both stayed behind for ever. A peer that waits for a whole gossip interval now pings a
+random peer. In the runtime, a peer that is shown its removal also stops answering.

@@ -1,5 +1,6 @@
 """Start, stop and recovery of a real peer process."""
 
+import asyncio
 import contextlib
 import json
 import resource
@@ -13,7 +14,7 @@ import msgspec
 import pytest
 
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages import WIRE_VERSION
+from tallynet.protocol.messages import WIRE_VERSION, Ping, Pong, decode_messages, encode_messages
 from tallynet.runtime.database import DATABASE_NAME
 from tests.cluster.support import wait_until
 from tests.runtime import support
@@ -171,6 +172,18 @@ def test_removed_peer_reports_its_removal_even_after_losing_its_disk(prepare_net
     shutil.rmtree(removed.path / "state")
     removed.start()
     wait_for_removal()
+
+    @support.run_async
+    async def check_silence():
+        sender = await support.start_endpoint(network, 2, wire_version=WIRE_VERSION)
+        sender.transport.send_frame(3, encode_messages([Ping(1, False)]))
+        await support.wait_until(lambda: sender.transport.counters.handshakes)
+        await asyncio.sleep(0.5)
+        sender.transport.close()
+        assert Pong not in {type(m) for _, frame in sender.frames for m in decode_messages(frame)}
+
+    peers[2].kill()  # an endpoint that has missed the removal takes its address
+    check_silence()
 
 
 def test_peer_imports_no_heavy_package():

@@ -6,11 +6,15 @@ from tallynet.protocol import messages
 from tallynet.protocol.chain.decision import Abort, Decision, Proposal
 from tallynet.protocol.marks import Mark
 from tallynet.protocol.serialization import encode_value
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
+    get_status,
     join_peers,
     run_round,
     start_network,
+    start_peers,
 )
 
 
@@ -84,3 +88,24 @@ def test_uplink_of_an_unregistered_peer_is_never_decided():
     for peer, is_valid in ((4, True), (5, False)):
         proposal = Proposal(structs.replace(decision, uplinks={peer: 1_000}))
         assert acceptor.verify_entry(encode_value(proposal)) is is_valid
+
+
+def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers():
+    members = [build_member(index, accepts_inbound=index < 8) for index in range(12)]
+    simulation = start_network(members, FIXED_RATES, relay_fanout=3)
+    layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
+    leader = next(layout.cells[0].iterate_leaders(height))
+    child = layout.ranked[layout.get_child_nodes(layout.get_node(leader))[-1]]
+    assert not members[child].accepts_inbound
+    simulation.stop_peers([child])
+    cut = simulation.cut_off_peers([leader])
+    other_peers = sorted(set(range(12)) - {leader, child})
+    simulation.request_removal(simulation.nodes[other_peers[0]].process, [leader])
+    run_round(simulation, other_peers)
+    assert leader not in simulation.registered
+    simulation.network.remove_cut(cut)
+
+    start_peers(simulation, [child])
+
+    assert get_status(simulation, child).last_final_round == 1
+    assert get_status(simulation, leader).height == height

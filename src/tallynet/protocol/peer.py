@@ -126,7 +126,8 @@ class Peer:
             return
         self._context.detector.check_timeouts()
         self._context.verifier.check_timeouts()
-        self._catch_up.check_timeouts()
+        is_voting = self._attempt is not None and self._attempt.voter.is_waiting
+        self._catch_up.check_timeouts(is_waiting=is_voting or not self.is_ready)
         self._labels.check_timeouts()
         self._talliers.check_timeouts()
         self._membership.check_timeouts()

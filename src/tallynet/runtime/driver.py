@@ -119,6 +119,8 @@ class Driver:
             pass
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:
+        if self.transport.is_removed:  # its height stays behind, and must reassure no other peer
+            return
         try:
             messages = decode_messages(frame)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

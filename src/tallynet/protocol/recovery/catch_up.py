@@ -37,6 +37,7 @@ class CatchUp:
             0, context.timing.gossip_interval_seconds
         )
         self._gossip_peer: int | None = None
+        self._was_waiting = False  # since the last gossip
         self._source: int | None = None
         self._source_height = 0
         self._request_time = math.inf
@@ -93,10 +94,13 @@ class CatchUp:
         self._context.count_mark(Mark.HISTORY_FETCHED)
         self._apply_decisions(self._buffered)
 
-    def check_timeouts(self) -> None:
+    def check_timeouts(self, is_waiting: bool) -> None:
+        """`is_waiting`: this peer is not ready, or its vote is not admitted."""
         context = self._context
+        self._was_waiting &= is_waiting
         if context.wait_until(self._gossip_time):
             self._send_gossip()
+            self._was_waiting = is_waiting
         source = self._source
         if source is None or not context.wait_until(self._request_time):
             return
@@ -141,15 +145,16 @@ class CatchUp:
     def _send_gossip(self) -> None:
         """Ping the parent in the relay tree, or any peer if the last ping got no answer.
 
-        The ping and its answer carry heights, so whichever side is behind finds out.
+        The ping and its answer carry heights, so whichever side is behind finds out. A peer that
+        keeps waiting pings any peer too: its parent may be removed, and so never catch up.
         """
         context, layout = self._context, self._history.epoch.layout
         last_peer, interval = self._gossip_peer, context.timing.gossip_interval_seconds
         node = layout.get_node(context.index)
-        if node is None or not (
-            last_peer is None
-            or context.detector.was_heard_since(last_peer, self._gossip_time - interval)
-        ):
+        is_unanswered = last_peer is not None and not context.detector.was_heard_since(
+            last_peer, self._gossip_time - interval
+        )
+        if node is None or is_unanswered or self._was_waiting:
             peer = context.random.choice(layout.ranked)
         elif (parent := layout.get_parent_node(node)) == ROOT_NODE:
             peer = layout.ranked[(node + 1) % len(layout.get_child_nodes(ROOT_NODE))]
