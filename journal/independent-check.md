@@ -23,6 +23,10 @@ code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and
   independently of the checkpoint that is under test.
 - **One machine for the soak.** Disk losses must be sequential to stay within the bounds for safety, which
   is simple with one process that injects all faults. Routing rules in a namespace cut off its hosts.
+- **Promises that had no rule until `0c76ea2`.** The hash chain of the decisions, invalid votes under faults,
+  `already_voted` only after a conflict, the status of a removed peer, and the format and secrets of logs.
+  None of these seven rules has fired. Logs are scanned on their host, so no token enters the history; those
+  of a replaced machine need a separate scan.
 
 ## Runs
 
@@ -43,8 +47,15 @@ code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and
 | `62b9cc1` | 4,000 peers | 6 | 0 | none |
 | `0fa32ac` | 240 peers | 136 | 1 | none |
 | `0fa32ac` | three soaks | 349, 342, 372 | 2 | none |
+| `9cb7c2d` | 240 peers | 159 | 1 | none |
+| `9cb7c2d` | three soaks | 360, 341, 353 | 4 | none |
+| `afcd5e0` | 240 peers | 157 | 1 | none |
+| `afcd5e0` | three soaks | 345, 339, 349 | 2 | none |
 
-Runs on `520f3e9` and `1baddb9` were stopped early, because a seed had failed and a fix followed.
+Runs on `520f3e9`, `1baddb9` and `9d43520` were stopped early, because a seed had failed and a fix followed.
+`9cb7c2d` and `afcd5e0` also passed the 99 workload runs of up to 250 peers and the 71 Spin configurations.
+On `afcd5e0` the replacement machine was started late by accident, so the outage lasted 347 s instead of
+about 85 s. The run was not repeated.
 
 Twice the fault schedule was weaker than expected. Losing whole sites causes no abort, and neither did
 1,049 rounds of random kills, pauses and partitions. The soak now kills two thirds of a cell, and the test
@@ -101,6 +112,9 @@ accepted the exception. The run on `0fa32ac` did not need it.
 | `ee7dcf7` | seed 13961 | The simulator's own: removals took effect during a read that it had judged possible. |
 | `1baddb9` | seed 16510 | Two proposals were equal but ordered a map differently, so their hashes differed. The proposer kept the wrong one, and committed the same abort 39 times without applying it. |
 | `62b9cc1` | seed 21584, of 20,000 seeds that no fix had seen | Two outbound-only voters of a cell without holders report each other as unreachable. With a bare quorum, the proposer then takes itself for a minority and recomputes nothing. Only the tally timeout, after 300 s, aborts the attempt. `0fa32ac` fixes it, and passes seeds 0 to 39,999; all of them had been run before. |
+| `9cb7c2d` | seed 1010810, of 1,000,000 to 1,039,999 | A peer that reported a lost vote watched the proposer once in 2 s, and a watch lasts 2 s. It never suspected the unreachable proposer, and sent it all its reports. Fixed in `9d43520`. |
+| `9cb7c2d` | seed 1032852 | Slow, not stuck: with a bare quorum, one proposer's abort took 50 s to relay, and a second proposer preempted it and relayed it again. Since `9d43520`, a peer that has accepted a proposal does not receive it again. |
+| `9d43520` | seed 1040038, of 1,040,000 to 1,079,999 | An outbound-only peer's gossip parent, cell leader and proposer were one removed peer, which answered but could never catch up. Fixed in `afcd5e0`, which passes the new seeds 1,080,000 to 1,119,999. |
 
 The slow seeds and the slow round reported no failure, so read the times of a run as well as its verdict. All four seeds of
 `ee7dcf7` passed on the next commit with their causes still in place, because any change to the protocol
@@ -126,6 +140,9 @@ changes what a seed runs. So diagnose a failed seed on the commit where it faile
 - Just after a site lost power, one healthy outbound-only peer got `round_closed` for a vote submitted
   4.7 s into the round (`3e9a1a5`; not seen in the later runs).
 - Peers with a full disk gave an unrelated reason for the delay until `bec100c`, which names the disk.
+- The round in which three machines are wiped took 35 s on `0fa32ac`, 43 s on `9cb7c2d` and 52 s on `afcd5e0`,
+  in one run each. In the last, the votes of the wiped learners came after up to 49 s: they train on all earlier
+  rounds first, and the round waits for stragglers.
 - Returning peers delay one round of the others: 9 to 18 s instead of 4 to 5 s.
 - Round 1 at 4,000 peers had about 2,800 connect timeouts between healthy peers, a p99 of 11.4 s, and one
   peer that sent 3.0 MB (`a82d145`). On `a8ac6f0` the p99 was 8.3 s and the largest upload 1.1 MB.
