@@ -88,6 +88,7 @@ def main() -> None:
         for record in map(json.loads, arguments.results_file.read_text().splitlines())
         if record["workload"] == "keyboard"
         and record["passed"]
+        and record["valid"]
         and (record["system"] != "tallynet" or record["commit"] in arguments.commit)
     ]
     if not any(record["system"] == "tallynet" for record in records):

@@ -118,21 +118,28 @@ emulator and is left out.
 | upload of thin peers, KB | 17–18 | 4.5–7.0 | 0.30 |
 | worst upload, KB | 383–451 | 244–263 | 0.58 |
 
-Hosts differ more than most changes do. On an earlier machine the baseline took 4.38 s and 68 to
-81 ms, and `a8ac6f0` took 0.87 of its time. Only ratios from one machine compare.
+A later comparison on a faster host, again without one baseline run that overloaded the emulator:
+
+| | `d6ff1d6` | `afcd5e0` | ratio of medians |
+| --- | --- | --- | --- |
+| p99, s | 4.15–4.48 | 2.50–3.07 | 0.62 |
+| p99 time to acknowledgement, s | 2.77–3.20 | 1.50–2.06 | 0.56 |
+| CPU, ms | 69–82 | 37–46 | 0.57 |
+
+Hosts differ more than most changes do: Flower took 6.88 s on the first and 4.80 s on the second, while
+the bare server, which the links limit, took 1.94 and 1.78 s. So the host, and not only the code, is why
+the targets for CPU and against the bare server went from missed (65 to 76 ms, 2.2 ×) to met. Against
+Flower the ratio went from 0.61 to 0.55. Only ratios from one machine compare.
 
 ## What remains of each miss
 
-The final commit was not profiled; the parts are from the entries named.
-
 | miss | what remains |
 | --- | --- |
-| p99 and CPU | Coding is about 10 ms (codec.md). The runtime is about 20 ms at 60 peers, mostly wake-ups on cold caches and fsyncs (runtime-cost.md). At 1,000 peers a slow round has more ticks and commits, which slow it further. The same code takes 36 ms at 100 peers. |
+| p99 against Flower | 0.24 s, or about 5 ms of CPU a peer. In the timeline above, the first second is bound by CPU with a flat profile, and the harness takes 0.3 s to send the votes and 0.4 s to read the labels, which Flower does not pay. Cells of 64 holders would gain about that much, at a cost in durability (dispersal.md). |
 | Mean upload of `random_votes` | Parity and the incompressible labels. The target and the durability promise exclude each other (code-rate.md). |
-| Worst download of `random_votes` | 1% over, in round 1 only. Not profiled. |
-| `mass_dropout`, round 1 | Its votes do not compress, and `random_votes` takes 11.4 s in round 1 without a fault. The other 8 s are not profiled. |
-| `cell_leader_killed`, all votes acknowledged | 13.4 s more, against 0.4 s on `bec100c`: a regression, seen in one run and not diagnosed. Acknowledgements took the usual 2 s, and p50 and p99 are equal, so the whole fleet waited after admission. |
-| `wrong_hints` | The worst upload in rounds 3 and 4 fell from 1.1 MB to 0.35 MB (link-rates.md), but the p99 did not. The slowest acknowledgements take 3.4 to 4.1 s against 1.9 s. Not diagnosed. |
+
+On `0fa32ac`, `cell_leader_killed` took 13.4 s more than a normal round, round 1 of `mass_dropout` took
+19.6 s, and `wrong_hints` took 1.9 ×. failure-detection.md and link-rates.md have the causes and the fixes.
 
 ## Not tried
 
