@@ -83,3 +83,9 @@ new height.
   relays are thin. The proposal takes 13 s to be chosen. Rates would have to reach the proposer without
   a vote, and it would have to abort an attempt that has no votes, as for a membership change. That is
   a new message and a recorded abort for one round in a network's life, so it was not built.
+
+## Not covered
+
+A target whose downlink is slower than the measuring peer's uplink gives too low a rate. Choosing the first
+holder to reply makes that unlikely and does not exclude it. The earlier meter's test of this case has no
+successor.
