@@ -55,6 +55,8 @@ def test_refusals_have_their_own_types(create_running_cluster):
         client.submit_vote(1, vote[1:])
     with pytest.raises(api.InvalidVoteError, match=f"is {CLASS_COUNT}"):
         client.submit_vote(1, np.full(PROBE_COUNT, CLASS_COUNT))
+    with pytest.raises(api.WrongTaskError):
+        client.submit_vote(1, vote, task_digest="ab")
     with pytest.raises(api.ApiError, match="timeout is '-1'"):
         client.submit_vote(1, vote, timeout=-1)
     with pytest.raises(api.RoundNotOpenError):

@@ -6,7 +6,7 @@ import io
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 import msgspec
@@ -39,6 +39,10 @@ class InvalidResponseError(ClientError):
 
 class InvalidVoteError(ClientError):
     """The vote has the wrong type, shape or length, or a class out of range. It had no effect."""
+
+
+class WrongTaskError(InvalidVoteError):
+    """The vote is for another task than the network's. It had no effect."""
 
 
 class VotePendingError(ClientError):
@@ -136,13 +140,23 @@ class Client:
         return self._get("/v1/status", msgspec.json.Decoder(PeerStatus).decode)
 
     def submit_vote(
-        self, round_number: int, vote: ArrayLike, timeout: float = 60.0
+        self,
+        round_number: int,
+        vote: ArrayLike,
+        timeout: float = 60.0,
+        task_digest: str | None = None,
     ) -> Acknowledgement:
-        """Submit one class index per probe (-1 abstains) and wait for the acknowledgement."""
+        """Submit one class index per probe (-1 abstains) and wait for the acknowledgement.
+
+        `task_digest` names the probes and the classes for which `vote` was computed.
+        """
         path, body = f"/v1/rounds/{round_number}/vote", serialize_vector(convert_vote(vote))
+        query = {"timeout": timeout, "task_digest": task_digest}
         try:
-            http_status, content = self._send_request("PUT", path, {"timeout": timeout}, body)
+            http_status, content = self._send_request("PUT", path, query, body)
         except ApiError as error:
+            if error.code == "wrong_task":
+                raise WrongTaskError(str(error)) from error
             if error.http_status in _INVALID_BODY_STATUSES and error.code != "invalid_parameter":
                 raise InvalidVoteError(str(error)) from error
             raise
@@ -194,14 +208,14 @@ class Client:
         """Return the peer's metrics in the Prometheus text format."""
         return self._get("/metrics", bytes.decode)
 
-    def _get(self, path: str, parse: Callable[[bytes], _Result], **query: float | None) -> _Result:
-        parameters = {name: value for name, value in query.items() if value is not None}
-        return self._parse_response(self._send_request("GET", path, parameters)[1], parse)
+    def _get(self, path: str, parse: Callable[[bytes], _Result], **query: Any) -> _Result:
+        return self._parse_response(self._send_request("GET", path, query)[1], parse)
 
     def _send_request(
-        self, method: str, path: str, query: Mapping[str, float], body: bytes | None = None
+        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None = None
     ) -> tuple[int, bytes]:
         """Return the status and the body of a successful response."""
+        query = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(query)}" if query else path
         socket_timeout = max(0.0, query.get("timeout", 0.0)) + self._response_timeout
         try:

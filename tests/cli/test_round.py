@@ -42,6 +42,17 @@ def test_vote_then_fetch_the_results(create_running_cluster, tmp_path):
     np.testing.assert_array_equal(counts, compute_expected_counts(1, [0])[10:30])
 
 
+def test_vote_for_another_task_is_refused(create_running_cluster, tmp_path):
+    peer_directory = create_running_cluster(1, task_digest="é 1").directory / "peers/0000"
+    arguments = ("round", "vote", peer_directory, 1, tmp_path / "vote.npy", "--task-digest")
+    np.save(tmp_path / "vote.npy", generate_vote(1, 9))
+    for task_digest in ("é 2", ""):
+        output = run_command(*arguments, task_digest, exit_code=1)
+        assert f"the vote is for the task {task_digest!r}; the network has 'é 1'" in output
+    np.save(tmp_path / "vote.npy", generate_vote(1, 0))  # the refused vector holds no slot
+    assert json.loads(run_command(*arguments, "é 1"))["round"] == 1
+
+
 @pytest.mark.parametrize(
     ("content", "expected_message"),
     [

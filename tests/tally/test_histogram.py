@@ -93,3 +93,28 @@ def test_incompatible_tallies_are_rejected() -> None:
         concatenate_tallies([tally, count_votes(votes[:1], 3)])
     with pytest.raises(ValueError, match="range is 1:4"):
         tally.select_rows(1, 4)
+
+
+@pytest.mark.parametrize("minimum_votes", [1, 2, 3])
+def test_minimum_votes_and_count_exponents_match_the_naive_reference(
+    votes: Vector, minimum_votes: int
+) -> None:
+    tally = count_votes(votes, 0)
+    winners = [max(row, key=lambda e: e[1], default=(ABSTAIN, 0)) for row in count_naively(votes)]
+    expected_labels = [label if count >= minimum_votes else ABSTAIN for label, count in winners]
+    assert tally.compute_labels(None, minimum_votes).tolist() == expected_labels
+    expected_exponents = [(count // minimum_votes).bit_length() - 1 for _, count in winners]
+    assert tally.compute_count_exponents(None, minimum_votes).tolist() == expected_exponents
+
+
+def test_count_exponent_changes_at_each_doubling_of_the_minimum() -> None:
+    vote_counts = np.array([0, 2, 3, 5, 6, 11, 12, 47, 48])
+    tally = count_votes(np.where(np.arange(48)[:, None] < vote_counts, 7, -1).astype(np.int32), 0)
+    assert tally.compute_labels(None, 3).tolist() == [-1, -1, 7, 7, 7, 7, 7, 7, 7]
+    assert tally.compute_count_exponents(None, 3).tolist() == [-1, -1, 0, 0, 1, 1, 2, 3, 4]
+
+
+def test_minimum_of_an_averaged_probe_applies_to_all_of_its_votes() -> None:
+    tally = count_votes(np.array([[1, 1, 1], [2, 2, 2], [3, 3, -1]], np.int32), 0)
+    assert tally.compute_labels(1, 3).tolist() == [-1, 2, -1]
+    assert tally.compute_count_exponents(1, 3).tolist() == [-1, 0, -1]

@@ -35,10 +35,19 @@ def round_group() -> None:
 @round_group.command("vote")
 @add_round_parameters
 @click.argument("vote_path", metavar="VOTE.npy", type=EXISTING_FILE)
-def submit_vote(peer_directory: Path, round_number: int, timeout: float, vote_path: Path) -> None:
+@click.option(
+    "--task-digest", help="The task for which the vote was computed. Another network refuses it."
+)
+def submit_vote(
+    peer_directory: Path,
+    round_number: int,
+    timeout: float,
+    vote_path: Path,
+    task_digest: str | None,
+) -> None:
     """Submit one class index per probe, and print the acknowledgement as JSON."""
     client = Client.from_peer_directory(peer_directory)
-    acknowledgement = client.submit_vote(round_number, load_vote(vote_path), timeout)
+    acknowledgement = client.submit_vote(round_number, load_vote(vote_path), timeout, task_digest)
     click.echo(encode_document(acknowledgement), nl=False)
 
 

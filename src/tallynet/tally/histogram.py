@@ -8,7 +8,13 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from tallynet.tally.vector import ABSTAIN, IntegerArray, Vector, find_run_boundaries
+from tallynet.tally.vector import (
+    ABSTAIN,
+    CountExponents,
+    IntegerArray,
+    Vector,
+    find_run_boundaries,
+)
 
 _INT32_BITS = 31
 _CLASS_MASK = (1 << _INT32_BITS) - 1
@@ -56,23 +62,43 @@ class Tally:
         classes, counts = self.classes[entries], self.counts[entries]
         return Tally(start, stop, self.voter_count, offsets - offsets[0], classes, counts)
 
-    def compute_labels(self, first_averaged_probe: int | None = None) -> Vector:
-        """Return each row's most frequent class: the lowest on a tie, ABSTAIN for an empty row.
+    def compute_labels(
+        self, first_averaged_probe: int | None = None, minimum_votes: int = 1
+    ) -> Vector:
+        """Return each row's most frequent class, and the lowest on a tie.
 
-        From `first_averaged_probe` on, the label is the row's mean class, rounded half to even.
+        From `first_averaged_probe` on, the label is the row's mean class, rounded half to even,
+        and all votes of the row are votes for it. With under `minimum_votes`, it is ABSTAIN.
         """
+        labels, vote_counts = self._elect_labels(first_averaged_probe)
+        labels[vote_counts < minimum_votes] = ABSTAIN
+        return labels
+
+    def compute_count_exponents(
+        self, first_averaged_probe: int | None = None, minimum_votes: int = 1
+    ) -> CountExponents:
+        """Return floor(log2(votes / `minimum_votes`)) of each label, and -1 where there is none."""
+        _, vote_counts = self._elect_labels(first_averaged_probe)
+        exponents: CountExponents = (np.frexp(vote_counts // minimum_votes)[1] - 1).astype(np.int8)
+        return exponents
+
+    def _elect_labels(self, first_averaged_probe: int | None) -> tuple[Vector, IntegerArray]:
+        """Return each row's label, whatever its number of votes, and that number."""
         labels = np.full(self.stop - self.start, ABSTAIN, np.int32)
+        label_counts = np.zeros(len(labels), np.int64)
         rows = self.row_lengths.nonzero()[0]
         counts = self.counts.astype(np.int64)
         scores = (counts << _INT32_BITS) | (_CLASS_MASK - self.classes)
-        labels[rows] = ~np.maximum.reduceat(scores, self.row_offsets[rows]) & _CLASS_MASK
+        best_scores = np.maximum.reduceat(scores, self.row_offsets[rows])
+        labels[rows], label_counts[rows] = ~best_scores & _CLASS_MASK, best_scores >> _INT32_BITS
         if first_averaged_probe is not None and first_averaged_probe < self.stop:
             rows = rows[rows >= first_averaged_probe - self.start]
             vote_counts = np.add.reduceat(counts, self.row_offsets[rows])
             sums = np.add.reduceat(counts * self.classes, self.row_offsets[rows])
             quotients, remainders = np.divmod(sums, vote_counts)
             labels[rows] = quotients + (2 * remainders + quotients % 2 > vote_counts)
-        return labels
+            label_counts[rows] = vote_counts
+        return labels, label_counts
 
     def compute_digest(self) -> bytes:
         """Return the SHA-256 of this sequence of little-endian uint32 values.

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 ABSTAIN = -1
 
 Vector = NDArray[np.int32]
+CountExponents = NDArray[np.int8]  # see `Tally.compute_count_exponents`
 Flags = NDArray[np.bool_]
 IntegerArray = NDArray[np.int64]
 Integers = NDArray[np.integer[Any]]  # of any width

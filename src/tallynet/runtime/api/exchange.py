@@ -44,7 +44,9 @@ class Request:
         self.method: str = scope["method"]
         self.path: str = scope["path"]
         self.path_parameters: dict[str, str] = {}  # set by the router
-        self.query = dict(parse_qsl(scope["query_string"].decode("latin-1")))
+        self.query = dict(
+            parse_qsl(scope["query_string"].decode("latin-1"), keep_blank_values=True)
+        )
         self.headers: dict[bytes, bytes] = dict(scope["headers"])  # the names are in lower case
         self._receive = receive
 

@@ -39,10 +39,10 @@ _OPERATIONS = {
             400: "invalid_parameter, invalid_body, wrong_length",
             409: "round_closed, round_not_open, already_voted",
             413: "body_too_large",
-            422: "class_out_of_range",
+            422: "class_out_of_range, wrong_task",
             503: "catching_up",
         },
-        ("timeout",),
+        ("task_digest", "timeout"),
         BINARY_TYPE,
     ),
     ("get", "/v1/rounds/{round}"): _Operation(
@@ -90,6 +90,7 @@ _PARAMETER_SCHEMAS = {
     "height": {"type": "integer", "minimum": 1, "maximum": MAX_NUMBER},
     "start": {"type": "integer", "minimum": 0},
     "stop": {"type": "integer", "minimum": 0},
+    "task_digest": {"type": "string"},
     "timeout": {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS},
 }
 

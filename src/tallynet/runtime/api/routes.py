@@ -89,7 +89,9 @@ class Routes:
     async def put_vote(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         timeout_seconds = parse_timeout(request, DEFAULT_VOTE_TIMEOUT_SECONDS)
-        vote = self._parse_vote(await request.read_body())
+        body = await request.read_body()
+        self._check_task(request.query.get("task_digest"))
+        vote = self._parse_vote(body)
         is_pending = False
 
         def submit_vote() -> VoteResult | None:
@@ -189,6 +191,11 @@ class Routes:
             return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
         except OSError as error:  # the process has no free file descriptor
             raise ApiError(503, "unavailable", f"cannot read the metrics: {error}") from error
+
+    def _check_task(self, task_digest: str | None) -> None:
+        if task_digest not in (None, expected := self._settings.task_digest):
+            message = f"the vote is for the task {task_digest!r}; the network has {expected!r}"
+            raise ApiError(422, "wrong_task", message)
 
     def _parse_vote(self, body: bytes) -> Vote:
         try:
