@@ -1,8 +1,11 @@
 """Structured logging: one JSON object per line on stderr. No field may hold a vote or a key."""
 
+import contextlib
 import datetime
 import logging
+import threading
 from collections import Counter
+from collections.abc import Iterator
 
 import msgspec
 
@@ -28,6 +31,27 @@ def configure_logging(peer: int) -> None:
     handler.setFormatter(JsonFormatter(peer))
     handler.addFilter(WarningRateLimit())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+@contextlib.contextmanager
+def adapt_thread_logs(peer: int) -> Iterator[None]:
+    """Prepare this thread's records for the handlers of an application, which print no fields."""
+    thread, rate_limit = threading.get_ident(), WarningRateLimit()
+
+    def adapt_record(record: logging.LogRecord) -> bool:
+        if threading.get_ident() != thread:
+            return True
+        if not rate_limit.filter(record):
+            return False
+        fields = (f" {name}={value!r}" for name, value in getattr(record, "fields", {}).items())
+        record.msg = f"peer {peer}: {record.msg}{''.join(fields)}"
+        return True
+
+    _logger.addFilter(adapt_record)
+    try:
+        yield
+    finally:
+        _logger.removeFilter(adapt_record)
 
 
 class JsonFormatter(logging.Formatter):

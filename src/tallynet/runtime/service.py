@@ -5,6 +5,7 @@ import contextlib
 import gc
 import resource
 import signal
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -38,23 +39,29 @@ def serve_peer(path: Path) -> None:
 
 
 async def _serve_until_signal(directory: PeerDirectory) -> None:
-    task = asyncio.create_task(_serve_with_recovery(directory))
+    task = asyncio.create_task(serve_until_cancelled(directory))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     with contextlib.suppress(asyncio.CancelledError):
         await task
 
 
-async def _serve_with_recovery(directory: PeerDirectory) -> None:
+async def serve_until_cancelled(
+    directory: PeerDirectory, report_start: Callable[[], None] = lambda: None
+) -> None:
+    """The caller holds the lock of `directory`, and runs nothing else in this event loop.
+
+    `report_start` is called whenever the API has begun to listen. No state of the process changes.
+    """
     while True:
         try:
-            await _serve_database(directory)
+            await _serve_database(directory, report_start)
         except DatabaseDamagedError as error:
             # The next `Peer` has a new seed and no rows, like a process that has lost its disk.
             quarantine_database(directory.state_path, str(error))
 
 
-async def _serve_database(directory: PeerDirectory) -> None:
+async def _serve_database(directory: PeerDirectory, report_start: Callable[[], None]) -> None:
     """Run one `Peer` until it fails or this task is cancelled."""
     config = directory.config
     owner = Owner(directory.genesis_digest, config.member.index)
@@ -70,6 +77,7 @@ async def _serve_database(directory: PeerDirectory) -> None:
             resources.callback(driver.stop)
             await driver.start()
             log_info("started", port=config.member.port, api_port=config.api_port)
+            report_start()
             if error := await asyncio.shield(driver.stopped):
                 raise error
 
