@@ -1,4 +1,4 @@
-"""Every release opens the peer directories of all earlier ones. Never change or delete one."""
+"""A stored network of one peer, with enough rounds for both encodings of stored labels."""
 
 import contextlib
 import io
@@ -12,21 +12,26 @@ import pytest
 import scipy.sparse
 
 from tallynet.runtime.directory import PeerConfig
-from tests.formats.stored_peer import RETAINED_ROUND_COUNT, ROUND_COUNT, compute_vote
 from tests.runtime.processes import WAIT, PeerProcess
 
-FORMAT_VERSIONS = [1]
+STORED_DIRECTORY = Path(__file__).with_name("version_1")
+PROBE_COUNT = 400
+CLASS_COUNT = 500
+ROUND_COUNT = 18  # labels are stored whole in round 16, and as deltas in the others
+RETAINED_ROUND_COUNT = 4
 
 
-@pytest.fixture(params=FORMAT_VERSIONS)
-def stored_directory(request):
-    return Path(__file__).with_name(f"version_{request.param}")
+def compute_vote(round_number):
+    """Return the stored peer's vote, which mostly repeats the previous one."""
+    probes = np.arange(PROBE_COUNT, dtype=np.int32)
+    vote = np.where(probes % 7 == round_number % 7, probes * round_number, probes**2) % CLASS_COUNT
+    return np.where(probes % 11 == round_number % 11, -1, vote)
 
 
 @pytest.fixture
-def peer(stored_directory, tmp_path, free_ports):
+def peer(tmp_path, free_ports):
     """A running copy of the stored peer, on free ports."""
-    path = shutil.copytree(stored_directory / "peer", tmp_path / "peer")
+    path = shutil.copytree(STORED_DIRECTORY / "peer", tmp_path / "peer")
     document = json.loads((path / "peer.json").read_text())
     document |= {"api_port": free_ports[0], "listen_port": free_ports[1]}
     (path / "peer.json").write_text(json.dumps(document))
@@ -38,8 +43,8 @@ def peer(stored_directory, tmp_path, free_ports):
         yield process
 
 
-def test_stored_peer_serves_its_rounds_and_continues(peer, stored_directory):
-    records = (stored_directory / "records.jsonl").read_text().splitlines()
+def test_stored_peer_serves_its_rounds_and_continues(peer):
+    records = (STORED_DIRECTORY / "records.jsonl").read_text().splitlines()
     assert peer.get_status()["last_final_round"] == len(records) == ROUND_COUNT
     for expected_record in map(json.loads, records):
         actual_record = peer.get_resource(f"/v1/rounds/{expected_record['round']}").parse_json()

@@ -1,0 +1,113 @@
+"""The inputs of the stored networks, and how to run and query them through public interfaces.
+
+The stored answers depend on these values, so never change one.
+"""
+
+import contextlib
+import hashlib
+import io
+import json
+import socket
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import scipy.sparse
+
+from tallynet.client import Client
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
+
+ARCHIVE_NAME = "networks.tar.xz"
+ANSWERS_NAME = "answers.json"
+# The genesis contains the peers' ports, so they are fixed. API ports follow at an offset.
+FIRST_PORTS = {"cells": 20_100, "text": 20_200}
+API_PORT_OFFSET = 50
+PROBE_COUNT = 120
+CLASS_COUNT = 40
+WAIT = f"timeout={HANG_TIMEOUT_SECONDS}"
+
+
+def compute_vote(round_number, peer_index):
+    """Return a vote with agreement, ties and abstentions. It uses no random generator."""
+    probes = np.arange(PROBE_COUNT, dtype=np.int32)
+    is_own = (probes + peer_index) % 5 <= probes % 4
+    common = probes**2 + round_number * (probes % 3 == 0)
+    vote = np.where(is_own, probes * peer_index + round_number, common) % CLASS_COUNT
+    return np.where((probes + round_number * peer_index) % 11 == 0, -1, vote)
+
+
+@contextlib.contextmanager
+def lock_ports(network_name):
+    """Wait for other processes that run this network, and exclude them."""
+
+    def bind_lock_port():
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", FIRST_PORTS[network_name] - 1))
+
+    with wait_until(bind_lock_port):
+        yield
+
+
+class Network:
+    """A cluster directory. The peers that joined later are its `joined/INDEX`."""
+
+    def __init__(self, directory):
+        self.directory = directory
+
+    def get_peer_directory(self, index):
+        joined_directory = self.directory / "joined" / str(index)
+        if joined_directory.exists():
+            return joined_directory
+        return self.directory / "peers" / f"{index:04}"
+
+    def create_client(self, index):
+        return Client.from_peer_directory(self.get_peer_directory(index))
+
+    def start_peers(self, indices):
+        joined = [index for index in indices if self.get_peer_directory(index).match("joined/*")]
+        for index in joined:
+            run_command("cluster", "start", self.get_peer_directory(index), "--no-wait")
+        if options := [f"--peer={index}" for index in indices if index not in joined]:
+            run_command("cluster", "start", self.directory, *options)
+        wait_until(lambda: all(self.create_client(i).get_status().state == "ready" for i in joined))
+
+    def stop_peers(self):
+        for directory in (self.directory, *self.directory.glob("joined/*")):
+            run_command("cluster", "stop", directory)
+
+    def request_answer(self, index, path, vote=None):
+        """Return the status and the content of a response, in a form that JSON can store."""
+        config = json.loads((self.get_peer_directory(index) / "peer.json").read_text())
+        request = urllib.request.Request(
+            f"http://127.0.0.1:{config['api_port']}{path}?{WAIT}",
+            None if vote is None else vote.astype("<i4").tobytes(),
+            {"Authorization": f"Bearer {config['api_token']}"},
+            method="GET" if vote is None else "PUT",
+        )
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            with opener.open(request) as response:
+                body = response.read()
+        except urllib.error.HTTPError as error:
+            with error:
+                return {"status": error.code, "code": json.load(error)["error"]["code"]}
+        if response.headers.get_content_type() == "application/json":
+            return {"status": response.status} | json.loads(body)
+        if path.endswith("/tally"):
+            body = scipy.sparse.load_npz(io.BytesIO(body)).toarray().astype("<i4").tobytes()
+        return {"status": response.status, "sha256": hashlib.sha256(body).hexdigest()}
+
+    def submit_votes(self, round_number, indices, compute_vote=compute_vote):
+        """Return the acknowledgements."""
+
+        def submit_vote(index):
+            if round_number > 1:
+                self.request_answer(index, f"/v1/rounds/{round_number - 1}")
+            vote = compute_vote(round_number, index)
+            answer = self.request_answer(index, f"/v1/rounds/{round_number}/vote", vote)
+            assert answer["status"] == 200, (round_number, index, answer)
+            return answer
+
+        with ThreadPoolExecutor(len(indices)) as executor:
+            return list(executor.map(submit_vote, indices))

@@ -1,0 +1,116 @@
+"""Every release continues the networks and learners of all earlier ones. Never change one."""
+
+import contextlib
+import json
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tallynet.learning import TrainingLoop
+from tests.cluster.support import run_command
+from tests.formats import learners
+from tests.formats.networks import ANSWERS_NAME, ARCHIVE_NAME, Network, compute_vote, lock_ports
+
+VERSION_DIRECTORIES = sorted(Path(__file__).parent.glob("version_*"))
+
+
+@pytest.fixture(params=VERSION_DIRECTORIES, ids=lambda path: path.name)
+def answers(request, tmp_path):
+    """What the release answered. Its files are in `tmp_path`."""
+    with tarfile.open(request.param / ARCHIVE_NAME) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return json.loads((request.param / ANSWERS_NAME).read_text())
+
+
+@contextlib.contextmanager
+def run_network(directory, indices):
+    network = Network(directory)
+    with lock_ports(directory.name):
+        try:
+            network.start_peers(indices)
+            yield network
+        finally:
+            network.stop_peers()
+
+
+def check_responses(network, answers):
+    """A later release may add fields. Tallies, which are costly, are read from one peer each."""
+    indices = answers["peers"]
+    for number, (path, expected) in enumerate(answers["responses"].items()):
+        for index in [indices[number % len(indices)]] if path.endswith("/tally") else indices:
+            actual = network.request_answer(index, path)
+            assert {name: actual.get(name) for name in expected} == expected, (index, path)
+
+
+def check_repeated_votes(network, answers, first_round):
+    for expected in answers["acknowledgements"]:
+        round_number, index = expected["round"], expected["peer"]
+        if index in answers["peers"] and round_number >= first_round:
+            path, vote = f"/v1/rounds/{round_number}/vote", compute_vote(round_number, index)
+            assert network.request_answer(index, path, vote).get("digest") == expected["digest"]
+
+
+def check_checkpoint(network, answers, path):
+    learner, task = learners.create_feature_learner(path.stem), learners.create_feature_task()
+    loop = TrainingLoop(learner, task, network.create_client(0), path)
+    assert loop.completed_round == answers["last_final_round"]
+    assert learner.predict_classes(learners.PROBES).tolist() == answers["predictions"][path.stem]
+
+
+def test_network_serves_its_rounds_and_finishes_the_open_one(answers, tmp_path):
+    answers = answers["cells"]
+    indices, open_round = answers["peers"], answers["last_final_round"] + 1
+    voters = {item["peer"] for item in answers["acknowledgements"] if item["round"] == open_round}
+    with run_network(tmp_path / "cells", indices) as network:
+        check_responses(network, answers)
+        check_checkpoint(network, answers, tmp_path / "learners" / "sklearn.npz")
+
+        network.submit_votes(open_round, sorted(set(indices) - voters))
+        record = network.request_answer(0, f"/v1/rounds/{open_round}")
+        assert record["participants"] == sorted(voters | set(indices))
+        (votes_directory := tmp_path / "votes").mkdir()
+        for index in record["participants"]:
+            np.save(votes_directory / f"{index}.npy", compute_vote(open_round, index))
+        run_command("audit", network.directory, f"--round={open_round}", "--votes", votes_directory)
+        check_repeated_votes(network, answers, first_round=open_round - 2)
+
+
+def test_torch_checkpoint_resumes(answers, tmp_path):
+    pytest.importorskip("torch")
+    with run_network(tmp_path / "cells", answers["cells"]["peers"]) as network:
+        check_checkpoint(network, answers["cells"], tmp_path / "learners" / "torch.npz")
+
+
+def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):
+    answers = answers["text"]
+    last_round = answers["last_final_round"]
+    with run_network(tmp_path / "text", answers["peers"]) as network:
+        check_responses(network, answers)
+        for index in (0, 1):
+            options = learners.list_learner_options(tmp_path / "learners", "bridge", index)
+            peer_directory = network.get_peer_directory(index)
+            output = run_command("learn", "train", peer_directory, *options, "--rounds", last_round)
+            rounds = [line.split(":")[0] for line in output.splitlines() if "peers voted" in line]
+            assert rounds == [f"round {last_round}"]
+
+
+def test_text_checkpoints_predict_the_same_words(answers, tmp_path):
+    for task_name, predictions in answers["text"]["predictions"].items():
+        for index in (0, 1, 2):
+            actual_words = learners.predict_words(tmp_path / "learners", task_name, index)
+            assert actual_words == predictions[index], (task_name, index)
+
+
+def test_enrollment_continues(answers, tmp_path):
+    directory = tmp_path / "cells"
+    output = run_command(
+        "membership", "install", directory / "signed", directory / "certificates.json"
+    )
+    genesis_digest = answers["cells"]["responses"]["/v1/genesis"]["sha256"]
+    assert f"peer 25 of network {genesis_digest}" in output
+
+    run_command("membership", "request", tmp_path / "new", "--outbound-only")
+    arguments = [directory, tmp_path / "new" / "request.json", "--output", tmp_path / "new.json"]
+    assert "peer 26: " in run_command("membership", "sign", *arguments)
