@@ -2,7 +2,7 @@
 
 The protocol's own tests share code and assumptions with it, and one machine cannot lose power. So
 `benchmarks/hosts/` was written from the documented promises, and its checker uses no `tallynet`
-code. [docs/multi-host-tests.md](../docs/multi-host-tests.md) has the method and the current figures.
+code. [benchmarks/hosts/](../benchmarks/hosts/README.md) has the method, and [measurements-0.1.0.md](measurements-0.1.0.md) the figures.
 
 ## Decisions
 

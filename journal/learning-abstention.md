@@ -8,7 +8,7 @@ Italian quotations contain English. With a language absent, up to 43% of its pro
 label, and English fell to or below local-only accuracy.
 
 An earlier measurement assigned each word to one language, and so counted 42% of the Czech probes as
-foreign with everyone present. The definition in docs/learning.md replaces it.
+foreign with everyone present. The definition in measurements-0.1.0.md replaces it.
 
 ## Options
 

@@ -51,7 +51,7 @@ whose P is peaked, and those trained on text. With counts, 3 initial private epo
 and the private epoch of each round is gone.
 
 The embeddings by themselves still lose slang: the counts keep it. They also raise the local-only
-baseline, against which [the figures](../docs/bridge.md#accuracy-and-bytes) are compared.
+baseline, against which [the figures](measurements-0.1.0.md#the-bridge) are compared.
 
 ## What it votes
 

@@ -23,7 +23,7 @@ signing stays offline, and they are signed, so a device need not trust an addres
 
 ## Batches
 
-The figures are in `docs/operations.md`. No frame came near the limit of 48 MiB.
+The figures are in [measurements-0.1.0.md](measurements-0.1.0.md). No frame came near the limit of 48 MiB.
 
 - `PendingChanges` sorted all changes for every request and tick. It now stops at the first pending one.
 - A decision had no limit on joins. With 4,000 simulated joins, the limit of 1,000 cut the largest frame from

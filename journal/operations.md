@@ -18,7 +18,7 @@ stopped dashboard. Only the escaping is an automated browser test.
 
 ## NAT
 
-`benchmarks/nat.py`, first with 100 peers. The figures for 300 are in `docs/operations.md`, and changes of
+`benchmarks/nat.py`, first with 100 peers. The figures for 300 are in [measurements-0.1.0.md](measurements-0.1.0.md), and changes of
 address in `address-changes.md`.
 
 - The first vote generator kept the labels constant, so phones received 0 KB a round and the other peers

@@ -90,7 +90,7 @@ def cluster() -> None:
 @click.option(
     "--holders-per-cell",
     default=DEFAULTS.holders_per_cell,
-    help="Peers that store the votes of one cell. Use 128 above 5,000 peers.",
+    help="Peers that store the votes of one cell. A large network adds a third by itself.",
 )
 def initialize_cluster(
     directory: Path,

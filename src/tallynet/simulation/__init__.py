@@ -1,1 +1,1 @@
-"""A deterministic simulator that drives the production `Peer`. See docs/simulation.md."""
+"""A deterministic simulator that drives the production `Peer`. See docs/testing.md."""
