@@ -14,7 +14,6 @@ class NearestNeighbor(FeatureLearner):
         return self.classes[np.linalg.norm(features[:, None] - self.rows, axis=2).argmin(axis=1)]
 
 
-probes = np.load("probes.npy")
-model = NearestNeighbor(**np.load("private.npz"))
-task = Task(probes, class_count=10, probe_count=len(probes))
+task = Task(np.load("probes.npy"), class_names=np.load("class_names.npy"))
+model = NearestNeighbor(**np.load("private.npz"), task=task)
 TrainingLoop(model, task, Client.from_peer_directory("peer"), "checkpoint.npz").run_until(3)

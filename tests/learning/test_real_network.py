@@ -107,14 +107,17 @@ def test_own_model_example_shares_a_network_with_scikit_learn(
     features, targets = load_digits(return_X_y=True)
     private, probes, test = np.split(np.random.default_rng(0).permutation(1797), [600, 1300])
     low, high = private[targets[private] < 5], private[targets[private] >= 5]
-    task = Task(features[probes], class_count=10, probe_count=len(probes))
+    names = np.char.add("digit ", targets.astype(str))
+    task = Task(features[probes], class_names=np.unique(names))
     cluster = create_running_cluster(2, **get_settings(task))
     np.save("probes.npy", task.probe_pool)
-    np.savez("private.npz", features=features[low], targets=targets[low])
+    np.save("class_names.npy", task.class_names)
+    np.savez("private.npz", features=features[low], targets=names[low])
     Path("peer").symlink_to(cluster.get_peer_directory(cluster.peers[0]))
 
     process = start_process(sys.executable, example_path)
-    learner = SklearnLearner(LogisticRegression(max_iter=1000), features[high], targets[high])
+    estimator = LogisticRegression(max_iter=1000)
+    learner = SklearnLearner(estimator, features[high], names[high], task=task)
     assert learner.estimator.score(features[test], targets[test]) < 0.55
     client = cluster.peers[1].create_client()
     loop = TrainingLoop(learner, task, client, "sklearn.npz", timeout_seconds=HANG_TIMEOUT_SECONDS)

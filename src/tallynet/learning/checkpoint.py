@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from tallynet.errors import OperatorError
-from tallynet.learning.learner import Learner
+from tallynet.learning.learner import Learner, State
 from tallynet.runtime.files import replace_file
 
 _HEADER_NAME = "header"
@@ -35,20 +35,36 @@ def save_checkpoint(path: Path, learner: Learner, header: CheckpointHeader) -> N
 
 def restore_checkpoint(path: Path, learner: Learner, task_digest: str) -> CheckpointHeader:
     """Give `learner` the state in `path`, if it was saved for the same task and learner type."""
-    try:
-        with path.open("rb") as file, np.lib.npyio.NpzFile(file) as archive:
-            arrays = dict(archive)
-        header = msgspec.json.decode(arrays.pop(_HEADER_NAME).item(), type=CheckpointHeader)
-    except (zipfile.BadZipFile, KeyError, ValueError, msgspec.DecodeError) as error:
-        raise OperatorError(
-            f"{path} is not a readable checkpoint ({error}); without it, training restarts from "
-            "round 1"
-        ) from error
+    header, state = _read_checkpoint(path)
     for name, saved, expected in (
         ("task digest", header.task_digest, task_digest),
         ("learner type", header.learner_type, type(learner).__name__),
     ):
         if saved != expected:
             raise OperatorError(f"checkpoint {path} has {name} {saved}; expected {expected}")
-    learner.set_state({name.removeprefix(_STATE_PREFIX): array for name, array in arrays.items()})
+    try:
+        learner.set_state(state)
+    except Exception as error:
+        raise OperatorError(
+            f"checkpoint {path} does not fit this {header.learner_type}: "
+            f"{type(error).__name__}: {error}"
+        ) from error
     return header
+
+
+def _read_checkpoint(path: Path) -> tuple[CheckpointHeader, State]:
+    with path.open("rb") as file:
+        try:
+            with zipfile.ZipFile(file) as archive:
+                # NumPy stops at the size that an array's header states, before any CRC is checked.
+                if damaged_name := archive.testzip():
+                    raise ValueError(f"{damaged_name} does not match its checksum")
+            with np.lib.npyio.NpzFile(file) as npz_file:
+                arrays = dict(npz_file)
+            header = msgspec.json.decode(arrays.pop(_HEADER_NAME).item(), type=CheckpointHeader)
+        except Exception as error:  # zipfile and its codecs raise over ten types for damaged data
+            raise OperatorError(
+                f"{path} is not a readable checkpoint ({error}); without it, training restarts "
+                "from round 1"
+            ) from error
+    return header, {name.removeprefix(_STATE_PREFIX): array for name, array in arrays.items()}

@@ -1,11 +1,13 @@
 """The abstention rules: vote only on probes that resemble the private data."""
 
+import math
+
 import numpy as np
 
 from tallynet.learning.learner import Array
+from tallynet.learning.neighbors import estimate_median_spacing, has_neighbor
 
 DEFAULT_EVIDENCE_RADIUS = 1.5
-DISTANCE_BATCH_SIZE = 256
 # Lower values admit more labels of other languages, and higher values leave more probes without a
 # label. See journal/learning-abstention.md.
 MINIMUM_RELATIVE_FREQUENCY = 0.15
@@ -31,17 +33,6 @@ def has_word_evidence(contexts: Array, probes: Array, class_count: int) -> Array
     return np.asarray(is_frequent[probes[:, 0]] & (is_frequent & has_successor)[probes[:, 1]])
 
 
-def compute_nearest_distances(queries: Array, rows: Array, rank: int = 0) -> Array:
-    """Return the Euclidean distance from each query to its `rank`-th nearest row, from 0."""
-    queries, rows = (array.reshape(len(array), -1).astype(np.float64) for array in (queries, rows))
-    row_norms = np.square(rows).sum(axis=1)
-    distances = np.square(queries).sum(axis=1)
-    for start in range(0, len(queries), DISTANCE_BATCH_SIZE):
-        batch = slice(start, start + DISTANCE_BATCH_SIZE)
-        distances[batch] += np.partition(row_norms - 2 * queries[batch] @ rows.T, rank)[:, rank]
-    return np.asarray(np.sqrt(distances.clip(min=0)))
-
-
 class EvidenceRule:
     """The rule for feature vectors: a probe must be near a private row.
 
@@ -51,11 +42,28 @@ class EvidenceRule:
     def __init__(self, features: Array, radius: float) -> None:
         if not radius > 0:
             raise ValueError(f"evidence_radius is {radius}; expected a positive number")
-        self._rows = np.unique(features, axis=0)
-        if len(self._rows) < 2:
-            raise ValueError(f"features has {len(self._rows)} distinct rows; expected at least 2")
-        neighbor_distances = compute_nearest_distances(self._rows, self._rows, rank=1)
-        self._maximum_distance = radius * float(np.median(neighbor_distances))
+        self._has_rows = len(features) > 0
+        self._rows: Array | None = None  # None if the distance has no effect
+        self._latest_probes = self._latest_result = np.zeros(0)
+        if self._has_rows and radius < math.inf:
+            self._rows = np.unique(_flatten_rows("features", features), axis=0)
+            self._maximum_distance = radius * estimate_median_spacing(self._rows)
 
     def has_evidence(self, probes: Array) -> Array:
-        return compute_nearest_distances(probes, self._rows) <= self._maximum_distance
+        if self._rows is None or len(probes) == 0:
+            return np.full(len(probes), self._has_rows)
+        if not np.array_equal(probes, self._latest_probes):  # most tasks repeat their probes
+            queries = _flatten_rows("probes", probes)
+            self._latest_result = has_neighbor(queries, self._rows, self._maximum_distance)
+            self._latest_probes = probes.copy()
+        return self._latest_result
+
+
+def _flatten_rows(name: str, array: Array) -> Array:
+    rows = array.reshape(len(array), -1).astype(np.float64, copy=False)
+    if not (is_finite := np.isfinite(rows).all(axis=1)).all():
+        raise ValueError(
+            f"{name}[{is_finite.argmin()}] contains NaN or infinity, so it has no distance; "
+            "impute the value, or set evidence_radius=math.inf"
+        )
+    return rows

@@ -1,52 +1,102 @@
 """A base class that turns a classifier of feature vectors into a `Learner`."""
 
 import abc
+import logging
 
 import numpy as np
+from numpy.typing import ArrayLike
 
+from tallynet.learning.arrays import convert_column, convert_features, get_column_names
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS, EvidenceRule
 from tallynet.learning.learner import Array, State
+from tallynet.learning.task import Task
 from tallynet.tally.vector import ABSTAIN
+
+_logger = logging.getLogger(__name__)
 
 
 class FeatureLearner(abc.ABC):
     """Abstains far from the private rows, and fits those rows plus the latest labels.
 
-    The constructor fits the private rows. `evidence_radius=math.inf` votes on every probe.
+    `targets` are among the `class_names` of `task`, which numbers them equally on every peer. If
+    there are no such names, they are class indices. The constructor fits the private rows; a
+    learner without any always abstains. `evidence_radius=math.inf` votes on every probe.
     """
 
     def __init__(
-        self, features: Array, targets: Array, *, evidence_radius: float = DEFAULT_EVIDENCE_RADIUS
+        self,
+        features: ArrayLike,
+        targets: ArrayLike,
+        *,
+        task: Task | None = None,
+        evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
     ) -> None:
-        if targets.dtype.kind not in "iu" or targets.shape != (len(features),):
+        self._class_names = task.class_names if task else ()
+        self._column_names = get_column_names(features)
+        self._features = convert_features("features", features)
+        encode_targets = task.encode_targets if task and task.class_names else _convert_indices
+        self._targets = encode_targets(targets)
+        if len(self._targets) != len(self._features):
             raise ValueError(
-                f"targets has dtype {targets.dtype} and shape {targets.shape}; "
-                f"expected {len(features)} integer class indices, one per row of features"
+                f"targets has {len(self._targets)} values; "
+                f"expected {len(self._features)}, one per row of features"
             )
-        if (targets < 0).any():
-            raise ValueError(f"targets contains {targets.min()}; expected class indices from 0")
-        self._features = features
-        self._targets = targets.astype(np.int64)
-        self._evidence = EvidenceRule(features, evidence_radius)
-        self.distill_labels(features[:0], self._targets[:0])
+        if task:
+            self._check_private_data(task)
+        self._evidence = EvidenceRule(self._features, evidence_radius)
+        self.distill_labels(self._features[:0], self._targets[:0])
 
     @abc.abstractmethod
     def fit_model(self, features: Array, targets: Array) -> None:
-        """Fit from scratch. A model that trains incrementally must override the state methods."""
+        """Fit from scratch. A model that trains incrementally must override the state methods.
+
+        `targets` are class indices, and there is at least one row.
+        """
 
     @abc.abstractmethod
     def predict_classes(self, features: Array) -> Array:
         """Return the current model's class index for each row, without abstaining."""
 
+    def predict_names(self, features: ArrayLike) -> Array:
+        """Return the current model's class name for each row."""
+        if not self._class_names:
+            raise ValueError("the learner has no task with class_names; use predict_classes")
+        _check_column_names(get_column_names(features), self._column_names)
+        classes = self.predict_classes(convert_features("features", features))
+        return np.asarray(np.array(self._class_names)[classes])
+
+    def check_task(self, task: Task) -> None:
+        """Raise `ValueError` unless the learner's columns and classes are those of `task`."""
+        if self._class_names != task.class_names:
+            raise ValueError(
+                f"{type(self).__name__} does not have the task's class_names; "
+                "construct it with task=task, and with class names as targets"
+            )
+        self._check_private_data(task)
+        if not task.class_names:
+            _logger.warning(
+                "the task has no class_names, so nothing verifies that all peers number their "
+                "classes equally; use Task(probes, class_names=...) for a new network"
+            )
+
     def predict_vote(self, probes: Array) -> Array:
-        return np.where(self._evidence.has_evidence(probes), self.predict_classes(probes), ABSTAIN)
+        probes = convert_features("probes", probes)
+        has_evidence = self._evidence.has_evidence(probes)
+        if not has_evidence.any():
+            return np.full(len(probes), ABSTAIN)
+        classes = np.asarray(self.predict_classes(probes))
+        if classes.dtype.kind not in "iu" or classes.shape != (len(probes),):
+            raise ValueError(
+                f"predict_classes returned dtype {classes.dtype} and shape {classes.shape}; "
+                f"expected {len(probes)} integer class indices"
+            )
+        return np.where(has_evidence, classes.astype(np.int64), ABSTAIN)
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         has_label = labels != ABSTAIN
-        probes, labels = probes[has_label], labels[has_label]
-        self.fit_model(
-            np.concatenate([self._features, probes]), np.concatenate([self._targets, labels])
-        )
+        probes, labels = convert_features("probes", probes)[has_label], labels[has_label]
+        if parts := [part for part in (self._features, probes) if len(part)]:
+            self.fit_model(np.concatenate(parts), np.concatenate([self._targets, labels]))
         self._state = {"probes": probes, "labels": labels}
 
     def get_state(self) -> State:
@@ -55,3 +105,34 @@ class FeatureLearner(abc.ABC):
 
     def set_state(self, state: State) -> None:
         self.distill_labels(state["probes"], state["labels"])
+
+    def _check_private_data(self, task: Task) -> None:
+        if len(self._features) == 0:
+            return
+        _check_column_names(self._column_names, task.column_names)
+        shape, expected_shape = self._features.shape[1:], task.probe_pool.shape[1:]
+        if shape != expected_shape:
+            raise ValueError(f"a row of features has shape {shape}; a probe has {expected_shape}")
+        if self._targets.max() >= task.class_count:
+            raise ValueError(
+                f"targets contains {self._targets.max()}; expected 0 to {task.class_count - 1}"
+            )
+
+
+def _check_column_names(names: tuple[str, ...], expected_names: tuple[str, ...]) -> None:
+    if names and expected_names and names != expected_names:
+        raise ValueError(f"features has the columns {names}; expected {expected_names}, in order")
+
+
+def _convert_indices(targets: ArrayLike) -> Array:
+    column = convert_column("targets", targets)
+    if len(column) == 0:
+        return np.zeros(0, np.int64)
+    if column.dtype.kind not in "biuf":
+        raise ValueError(
+            f"targets has dtype {column.dtype}; expected class indices, or a task with class_names"
+        )
+    is_index = (column >= 0) & (column.astype(float) < 2**31) & (column == np.floor(column))
+    if not is_index.all():
+        raise ValueError(f"targets contains {column[~is_index][0]}; expected class indices from 0")
+    return column.astype(np.int64)

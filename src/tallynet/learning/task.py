@@ -2,19 +2,29 @@
 
 import hashlib
 import math
+from collections import Counter
 from dataclasses import dataclass
+from typing import SupportsIndex
 
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
+from tallynet.learning.arrays import convert_features, convert_names, get_column_names
 from tallynet.learning.bridge import Bridge
 from tallynet.learning.learner import Array
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Settings
 
+_HASH_BATCH_VALUE_COUNT = 2**20
 
-@dataclass(frozen=True, eq=False)
+
+@dataclass(eq=False, init=False, frozen=True)
 class Task:
-    """The probes and the classes. Every peer must use equal values."""
+    """The probes and the classes. Every peer must use equal values, which the digest verifies.
+
+    The position of a name in `class_names` is its class index on every peer. `class_count` defaults
+    to the number of names, and `probe_count` to the size of the pool.
+    """
 
     probe_pool: Array  # numeric, one row per probe
     class_count: int
@@ -22,37 +32,92 @@ class Task:
     # Probes that each round replaces with the next rows of `probe_pool`. It adds up to 1.5 points
     # of accuracy, but is 0 because the count model's memory grows with the probes that it has seen.
     # Raise it for a large fleet with memory to spare. See journal/learning-rotation.md.
-    rotation_count: int = 0
-    class_names: tuple[str, ...] = ()
+    rotation_count: int
+    class_names: tuple[str, ...]
     # Merges parameters between peers of one architecture. It adds 3 points of accuracy with 2,000
     # probes and 0.4 with 50,000, but is off because more probes gain more for fewer bytes. Set it
     # if there is too little public data for more probes. See journal/bridge.md.
-    bridge: Bridge | None = None
+    bridge: Bridge | None
+    column_names: tuple[str, ...]  # by default those of `probe_pool`, if it is a DataFrame
 
-    def __post_init__(self) -> None:
-        if self.probe_pool.dtype.kind not in "biuf":
-            raise ValueError(f"probe_pool has dtype {self.probe_pool.dtype}; expected numbers")
-        if not 1 <= self.probe_count <= len(self.probe_pool):
+    def __init__(
+        self,
+        probe_pool: ArrayLike,
+        class_count: SupportsIndex | None = None,
+        probe_count: SupportsIndex | None = None,
+        rotation_count: SupportsIndex = 0,
+        class_names: ArrayLike = (),
+        bridge: Bridge | None = None,
+        *,
+        column_names: tuple[str, ...] = (),
+    ) -> None:
+        pool = convert_features("probe_pool", probe_pool)
+        names = convert_names("class_names", class_names)
+        if class_count is None and not names:
+            raise ValueError("class_names is empty; expected the name of every class")
+        class_count = _convert_count("class_count", class_count, len(names))
+        probe_count = _convert_count("probe_count", probe_count, len(pool))
+        rotation_count = _convert_count("rotation_count", rotation_count, 0)
+        if not 1 <= probe_count <= len(pool):
             raise ValueError(
-                f"probe_count is {self.probe_count}; expected 1 to {len(self.probe_pool)}, "
-                "the size of the probe pool"
+                f"probe_count is {probe_count}; expected 1 to {len(pool)}, the size of the pool"
             )
-        if not 0 <= self.rotation_count <= self.probe_count:
+        if not 0 <= rotation_count <= probe_count:
+            raise ValueError(f"rotation_count is {rotation_count}; expected 0 to {probe_count}")
+        Settings(probe_count=probe_count, class_count=class_count)  # checks the network's limits
+        if names and len(names) != class_count:
+            raise ValueError(f"class_names has {len(names)} names; class_count is {class_count}")
+        if len(set(names)) < len(names):
+            raise ValueError(f"class_names repeats {Counter(names).most_common(1)[0][0]!r}")
+        if bridge and probe_count + bridge.probe_count > MAXIMUM_PROBE_COUNT:
             raise ValueError(
-                f"rotation_count is {self.rotation_count}; expected 0 to {self.probe_count}"
+                f"a stripe of the bridge has {bridge.probe_count} values; expected at most "
+                f"{MAXIMUM_PROBE_COUNT - probe_count}, so raise the stripe count"
             )
-        if self.bridge and self.probe_count + self.bridge.probe_count > MAXIMUM_PROBE_COUNT:
+        vars(self).update(
+            probe_pool=pool,
+            class_count=class_count,
+            probe_count=probe_count,
+            rotation_count=rotation_count,
+            class_names=names,
+            bridge=bridge,
+            column_names=column_names or get_column_names(probe_pool),
+        )
+
+    def encode_targets(self, targets: ArrayLike) -> Array:
+        """Return the class index of each name in `targets`."""
+        class_indices = {name: index for index, name in enumerate(self.class_names)}
+        names = convert_names("targets", targets)
+        try:
+            return np.array([class_indices[name] for name in names], np.int64)
+        except KeyError as error:
             raise ValueError(
-                f"a stripe of the bridge has {self.bridge.probe_count} values; expected at most "
-                f"{MAXIMUM_PROBE_COUNT - self.probe_count}, so raise the stripe count"
-            )
+                f"targets[{names.index(error.args[0])}] is {error}; expected one of the task's "
+                f"{len(self.class_names)} class_names, which start with {self.class_names[:3]}"
+            ) from None
 
     def compute_digest(self) -> str:
-        """Return the value for `Settings.task_digest`."""
-        pool = np.ascontiguousarray(self.probe_pool, self.probe_pool.dtype.newbyteorder("<"))
+        """Return the value for `Settings.task_digest`. The width of the dtype has no effect."""
+        pool, limits = self.probe_pool, np.iinfo(np.int32)
+        if pool.dtype.kind == "f":
+            return self._hash_content(np.dtype("f8"))
+        is_narrow = limits.min <= int(pool.min(initial=0)) <= int(pool.max(initial=0)) <= limits.max
+        return self._hash_content(np.dtype("i4" if is_narrow else "i8"))
+
+    def has_digest(self, digest: str) -> bool:
+        """Networks and checkpoints of format 1 have the digest of the pool in its own dtype."""
+        return digest == self.compute_digest() or digest == self._hash_content(
+            self.probe_pool.dtype
+        )
+
+    def _hash_content(self, dtype: np.dtype[np.generic]) -> str:
+        dtype, values = dtype.newbyteorder("<"), self.probe_pool.ravel()
         sizes = (self.class_count, self.probe_count, self.rotation_count)
-        header = (sizes, self.class_names, self.bridge, pool.dtype.str, pool.shape)
-        return hashlib.sha256(msgspec.msgpack.encode(header) + pool.tobytes()).hexdigest()
+        header = (sizes, self.class_names, self.bridge, dtype.str, self.probe_pool.shape)
+        digest = hashlib.sha256(msgspec.msgpack.encode(header))
+        for start in range(0, len(values), _HASH_BATCH_VALUE_COUNT):
+            digest.update(values[start : start + _HASH_BATCH_VALUE_COUNT].astype(dtype).tobytes())
+        return digest.hexdigest()
 
     def create_settings(self) -> Settings:
         """Return the default settings of a network for this task. A bridge's probes come last."""
@@ -88,3 +153,11 @@ class Task:
             stride += 1
         order = np.argsort(positions % self.probe_count * stride % self.probe_count)
         return np.asarray(self.probe_pool[positions[order] % len(self.probe_pool)])
+
+
+def _convert_count(name: str, value: SupportsIndex | None, default: int) -> int:
+    if value is None:
+        return default
+    if isinstance(value, bool) or not isinstance(value, int | np.integer):
+        raise ValueError(f"{name} has type {type(value).__name__}; expected an integer")
+    return int(value)

@@ -4,11 +4,13 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
+from numpy.typing import ArrayLike
 
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array, State
+from tallynet.learning.task import Task
 
 OptimizerFactory = Callable[[Iterator[torch.nn.Parameter]], torch.optim.Optimizer]
 DEFAULT_ROW_WIDTH = 32
@@ -35,22 +37,26 @@ class TorchLearner(FeatureLearner):
     def __init__(
         self,
         module: torch.nn.Module,
-        features: Array,
-        targets: Array,
+        features: ArrayLike,
+        targets: ArrayLike,
         *,
+        task: Task | None = None,
         create_optimizer: OptimizerFactory = torch.optim.Adam,
         epoch_count: int = 20,
         batch_size: int = 32,
         evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
         row_width: int = DEFAULT_ROW_WIDTH,
     ) -> None:
+        for name, count in (("epoch_count", epoch_count), ("batch_size", batch_size)):
+            if count < 1:
+                raise ValueError(f"{name} is {count}; expected at least 1")
         self.module = module
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
         self._batch_size = batch_size
         self._architecture = describe_module(module, row_width)
         initial_rows = _read_rows(module, row_width)
-        super().__init__(features, targets, evidence_radius=evidence_radius)
+        super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
         self._row_changes: Array = np.linalg.norm(
             _read_rows(module, row_width) - initial_rows, axis=1
         )
@@ -59,13 +65,14 @@ class TorchLearner(FeatureLearner):
         self.module.eval()
         batches = torch.split(self._convert_features(features), self._batch_size)
         with torch.no_grad():
-            classes: Array = torch.cat([self.module(b).argmax(1) for b in batches]).cpu().numpy()
-        return classes
+            maxima = [self._compute_logits(batch).max(1) for batch in batches]
+        # The argmax of NaN logits is class 0, which would also win every tie of the tally.
+        if not all(maximum.values.isfinite().all() for maximum in maxima):
+            raise ValueError("the module returned NaN or infinite logits")
+        return np.asarray(torch.cat([maximum.indices for maximum in maxima]).cpu().numpy())
 
     def get_state(self) -> State:
-        return {
-            name: value.cpu().numpy().copy() for name, value in self.module.state_dict().items()
-        }
+        return {name: _convert_tensor(value) for name, value in self.module.state_dict().items()}
 
     def set_state(self, state: State) -> None:
         self.module.load_state_dict({name: torch.tensor(value) for name, value in state.items()})
@@ -95,11 +102,23 @@ class TorchLearner(FeatureLearner):
         """Give floats the module's dtype. Integers, such as embedding indices, keep theirs."""
         parameter = next(self.module.parameters())
         dtype = parameter.dtype if features.dtype.kind == "f" else None
-        return torch.tensor(features, dtype=dtype, device=parameter.device)
+        native_features = np.ascontiguousarray(features, features.dtype.newbyteorder("="))
+        return torch.tensor(native_features, dtype=dtype, device=parameter.device)
+
+    def _compute_logits(self, inputs: torch.Tensor) -> torch.Tensor:
+        try:
+            logits: torch.Tensor = self.module(inputs)
+        except (RuntimeError, IndexError) as error:
+            raise ValueError(
+                f"the module failed on features with dtype {inputs.dtype} and row shape "
+                f"{tuple(inputs.shape[1:])}: {error}"
+            ) from error
+        return logits
 
     def fit_model(self, features: Array, targets: Array) -> None:
         inputs = self._convert_features(features)
         classes = torch.tensor(targets, dtype=torch.int64, device=inputs.device)
+        highest_class = int(targets.max())
         optimizer = self._create_optimizer(self.module.parameters())
         self.module.train()
         # Batches of nearly equal size: batch normalization rejects a remainder of one row.
@@ -107,9 +126,20 @@ class TorchLearner(FeatureLearner):
         for _ in range(self._epoch_count):
             for rows in torch.randperm(len(inputs)).tensor_split(batch_count):
                 optimizer.zero_grad()
-                loss = torch.nn.functional.cross_entropy(self.module(inputs[rows]), classes[rows])
-                torch.autograd.backward(loss)
+                logits = self._compute_logits(inputs[rows])
+                if logits.ndim != 2 or logits.shape[1] <= highest_class:
+                    raise ValueError(
+                        f"the module returned shape {tuple(logits.shape)}; expected one row per "
+                        f"input, with a logit for class {highest_class}"
+                    )
+                torch.autograd.backward(torch.nn.functional.cross_entropy(logits, classes[rows]))
                 optimizer.step()
+        for name, parameter in self.module.named_parameters():
+            if parameter.requires_grad and not parameter.isfinite().all():
+                raise ValueError(
+                    f"training diverged: parameter {name} contains NaN or infinity; "
+                    "lower the learning rate or scale the features"
+                )
 
 
 def _list_trainable(module: torch.nn.Module) -> list[torch.nn.Parameter]:
@@ -121,7 +151,11 @@ def _read_rows(module: torch.nn.Module, row_width: int) -> Array:
         torch.nn.functional.pad(parameter.detach().flatten(), (0, -parameter.numel() % row_width))
         for parameter in _list_trainable(module)
     ]
-    values = torch.cat(parts)
-    # NumPy has no bfloat16.
-    rows = values.to(torch.promote_types(values.dtype, torch.float32)).view(-1, row_width)
-    return np.asarray(rows.cpu().numpy())
+    rows = _convert_tensor(torch.cat(parts)).reshape(-1, row_width)
+    return rows.astype(np.promote_types(rows.dtype, np.float32), copy=False)
+
+
+def _convert_tensor(tensor: torch.Tensor) -> Array:
+    """Return a copy. NumPy has no bfloat16, but float32 holds each of its values."""
+    dtype = torch.float32 if tensor.dtype == torch.bfloat16 else tensor.dtype
+    return np.asarray(tensor.to("cpu", dtype, copy=True).numpy())

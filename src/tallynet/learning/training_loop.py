@@ -18,6 +18,7 @@ from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Mergeable
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
+from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array, Learner
 from tallynet.learning.task import Task
 from tallynet.protocol.interface import RoundRecord
@@ -74,6 +75,8 @@ class TrainingLoop:
         self._timeout_seconds = timeout_seconds
         self._report_acknowledgement = report_acknowledgement
 
+        if isinstance(learner, FeatureLearner):
+            learner.check_task(task)
         status = client.get_status()
         _check_task(task, status)
         self._mergeable = _select_mergeable(learner, task)
@@ -188,8 +191,9 @@ class TrainingLoop:
 
 def _check_task(task: Task, status: api.PeerStatus) -> None:
     settings = task.create_settings()
-    names = ("probe_count", "class_count", "averaged_probe_count", "task_digest")
-    if any(getattr(status, name) != getattr(settings, name) for name in names):
+    names = ("probe_count", "class_count", "averaged_probe_count")
+    has_equal_sizes = all(getattr(status, name) == getattr(settings, name) for name in names)
+    if not (has_equal_sizes and task.has_digest(status.task_digest)):
         raise OperatorError(
             f"the peer's network has another task ({status.probe_count} probes, "
             f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
