@@ -9,8 +9,8 @@ import argparse
 import functools
 from random import Random
 
-from tallynet.protocol.chain.decision import Abort
 from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
 

@@ -13,7 +13,8 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
-from tallynet.protocol.messages import Message, encode_messages
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.frames import encode_messages
 from tallynet.simulation.node import Process
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation

@@ -12,10 +12,10 @@ from tallynet.client import Client, ExpiredError
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.decision import Abort, Decision, compute_tally_digest
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import AbortedAttempt
-from tallynet.protocol.serialization import decode_value, encode_value
+from tallynet.protocol.records.decision import Abort, Decision, compute_tally_digest
+from tallynet.protocol.records.serialization import decode_value, encode_value
 from tallynet.runtime.documents import write_document
 from tallynet.tally.vector import compute_vector_digest
 from tests.cluster.support import (

@@ -20,12 +20,12 @@ from tallynet.client import (
     load_vote,
 )
 from tallynet.errors import OperatorError
-from tallynet.protocol.chain.decision import Abort, Decision, Final, compute_tally_digest
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
-from tallynet.protocol.membership.registry import Registry
-from tallynet.protocol.membership.signatures import verify_change
-from tallynet.protocol.serialization import decode_value
+from tallynet.protocol.records.decision import Abort, Decision, Final, compute_tally_digest
+from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.serialization import decode_value
+from tallynet.protocol.records.signatures import verify_change
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
 

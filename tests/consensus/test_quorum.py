@@ -22,18 +22,18 @@ def test_quorum_keeps_a_majority_after_the_tolerated_rollbacks(member_count, rol
     members = PeerSet.from_indices(range(member_count))
     rule = QuorumRule(members, rollback_tolerance)
     for statuses in itertools.product([None, *AcceptorStatus], repeat=member_count):
-        fresh_count, suspect_count = map(
-            statuses.count, (AcceptorStatus.FRESH, AcceptorStatus.SUSPECT)
+        fresh_count, restarted_count = map(
+            statuses.count, (AcceptorStatus.FRESH, AcceptorStatus.RESTARTED)
         )
-        remembering_count = fresh_count + max(0, suspect_count - rollback_tolerance)
-        is_unanimous = fresh_count + suspect_count == member_count
+        remembering_count = fresh_count + max(0, restarted_count - rollback_tolerance)
+        is_unanimous = fresh_count + restarted_count == member_count
         expected = 2 * remembering_count > member_count or is_unanimous
         assert rule.is_quorum(build_responders(statuses), unreachable=members) == expected
 
 
 def test_suspects_count_only_after_every_reachable_member_has_replied():
     rule = QuorumRule(PeerSet.from_indices(range(5)), rollback_tolerance=1)
-    responders = build_responders([AcceptorStatus.SUSPECT] * 4)
+    responders = build_responders([AcceptorStatus.RESTARTED] * 4)
     assert not rule.is_quorum(responders, NO_PEERS)
     assert rule.is_quorum(responders, unreachable=PeerSet.from_indices([4]))
 
@@ -53,5 +53,5 @@ def test_wiped_members_count_for_the_minimum_but_not_for_the_majority():
 @pytest.mark.parametrize(("wiped_count", "expected"), [(2, True), (3, False)])
 def test_all_members_are_a_quorum_up_to_the_wipe_tolerance(wiped_count, expected):
     rule = QuorumRule(PeerSet.from_indices(range(5)), rollback_tolerance=1, wipe_tolerance=2)
-    statuses = [AcceptorStatus.WIPED] * wiped_count + [AcceptorStatus.SUSPECT] * (5 - wiped_count)
+    statuses = [AcceptorStatus.WIPED] * wiped_count + [AcceptorStatus.RESTARTED] * (5 - wiped_count)
     assert rule.is_quorum(build_responders(statuses), NO_PEERS) == expected

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from tallynet.protocol.messages import decode_messages, encode_messages
+from tallynet.protocol.messages.frames import decode_messages, encode_messages
 from tallynet.tally.codec import MAXIMUM_PROBE_COUNT, VectorCodec
 from tallynet.tally.histogram import count_votes
 from tallynet.tally.tally_codec import decode_tally, encode_tally

@@ -7,14 +7,16 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Accept, Ballot
 from tallynet.consensus.peer_set import NO_PEERS
-from tallynet.protocol import messages
-from tallynet.protocol.chain.decision import Abort, Decision, Proposal
+from tallynet.protocol.environment import change_verifier
+from tallynet.protocol.environment.change_verifier import CHANGES_PER_STEP
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Genesis, Removal, Settings
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.membership import change_verifier
-from tallynet.protocol.membership.change_verifier import CHANGES_PER_STEP
-from tallynet.protocol.membership.signatures import sign_change, verify_change
-from tallynet.protocol.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.messages.history import Decided, HistoryPage
+from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.records.decision import Abort, Decision, Proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.records.signatures import sign_change, verify_change
 from tallynet.runtime.keys import generate_operator_key
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
@@ -80,10 +82,10 @@ def test_unsigned_change_is_a_protocol_error(simulation, message_type):
     altered_member = replace(sign_as_operator(build_member(9)), cohort="altered")
     decision = build_decision(simulation, [UNSIGNED_REMOVAL])
     sender, message = {
-        "join": (SENDER, messages.ChangeRequest(height, [altered_member], [])),
-        "removal": (SENDER, messages.ChangeRequest(height, [], [UNSIGNED_REMOVAL])),
-        "join_request": (9, messages.JoinRequest(height, altered_member)),
-        "history": (SENDER, messages.HistoryPage(height + 1, [decision], None)),
+        "join": (SENDER, ChangeRequest(height, [altered_member], [])),
+        "removal": (SENDER, ChangeRequest(height, [], [UNSIGNED_REMOVAL])),
+        "join_request": (9, JoinRequest(height, altered_member)),
+        "history": (SENDER, HistoryPage(height + 1, [decision], None)),
     }[message_type]
 
     with pytest.raises(RemoteProtocolError, match="is not signed"):
@@ -94,7 +96,7 @@ def test_unsigned_change_is_a_protocol_error(simulation, message_type):
 
 def test_large_request_with_one_unsigned_change_is_discarded(simulation):
     removals = [*sign_unused_removals(LARGE_COUNT), UNSIGNED_REMOVAL]
-    request = messages.ChangeRequest(simulation.chain.epoch.height, [], removals)
+    request = ChangeRequest(simulation.chain.epoch.height, [], removals)
 
     deliver_message(simulation, get_status(simulation, 0).proposer, request)
 
@@ -109,14 +111,10 @@ def test_proposal_with_an_unsigned_change_is_refused_and_not_applied(simulation,
 
     for peer in PEERS[1:]:
         node = epoch.layout.get_node(peer)
-        deliver_message(
-            simulation, peer, messages.RelayRequest(epoch.height, node, accept, NO_PEERS)
-        )
+        deliver_message(simulation, peer, RelayRequest(epoch.height, node, accept, NO_PEERS))
     simulation.scheduler.advance_time(1)
     for peer in PEERS[1:]:
-        deliver_message(
-            simulation, peer, messages.Decided(epoch.height + 1, decision.compute_hash())
-        )
+        deliver_message(simulation, peer, Decided(epoch.height + 1, decision.compute_hash()))
 
     assert simulation.count_marks()[Mark.PROPOSAL_REFUSED] == len(PEERS[1:])
     assert_registry_is_unchanged(simulation)
@@ -134,7 +132,7 @@ def test_large_batch_is_verified_in_steps_and_once_by_each_peer(simulation, monk
     absent_peer = next(peer for peer in PEERS[1:] if peer != proposer)
     simulation.stop_peers([absent_peer])
     removals = sign_unused_removals(LARGE_COUNT)
-    request = messages.ChangeRequest(simulation.chain.epoch.height, [], removals)
+    request = ChangeRequest(simulation.chain.epoch.height, [], removals)
 
     for _ in range(10):
         deliver_message(simulation, proposer, request)

@@ -9,10 +9,21 @@ from pathlib import Path
 
 import pytest
 
-from tallynet.protocol import messages
-from tallynet.protocol.chain.decision import Bootstrap
 from tallynet.protocol.genesis import Genesis, Settings
-from tallynet.protocol.recovery.catch_up import DECISIONS_PER_PAGE
+from tallynet.protocol.messages.cell_log import CellAppend, CellClosed, CellReply, CellRequest
+from tallynet.protocol.messages.dispersal import (
+    Admission,
+    AdmitRequest,
+    Receipts,
+    StoreFragments,
+    Upload,
+)
+from tallynet.protocol.messages.history import Decided
+from tallynet.protocol.messages.relay import RelayReply, RelayRequest
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.messages.tallying import TaskResult
+from tallynet.protocol.records.decision import Bootstrap
+from tallynet.protocol.roles.maintenance.catch_up import DECISIONS_PER_PAGE
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.runtime import processes
@@ -29,10 +40,10 @@ PEER_COUNT = 12
 YEAR_SECONDS = 365 * 86_400
 REPOSITORY_PATH = str(Path(__file__).parents[2])
 ROUND_MESSAGE_TYPES = [
-    *(messages.AdmitRequest, messages.Upload, messages.StoreFragments, messages.Receipts),
-    *(messages.CellRequest, messages.CellReply, messages.Admission, messages.CellClosed),
-    *(messages.CellReport, messages.TaskResult, messages.RelayRequest, messages.RelayReply),
-    *(messages.CellAppend, messages.Decided),
+    *(AdmitRequest, Upload, StoreFragments, Receipts),
+    *(CellRequest, CellReply, Admission, CellClosed),
+    *(CellReport, TaskResult, RelayRequest, RelayReply),
+    *(CellAppend, Decided),
 ]
 
 
@@ -140,7 +151,7 @@ def test_connections_that_break_during_a_dispersal_lose_no_vote():
     holders = []
 
     def break_second_half(source, destination, frame):
-        is_dispersal = source == voter and messages.StoreFragments in map(type, frame)
+        is_dispersal = source == voter and StoreFragments in map(type, frame)
         if is_dispersal and destination not in holders:
             holders.append(destination)
             if len(holders) > PEER_COUNT // 2:

@@ -6,10 +6,12 @@ from pathlib import Path
 
 import pytest
 
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import get_vote_id
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments, Upload
+from tallynet.protocol.messages.frames import decode_messages, encode_messages
+from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
+from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.codec import VectorCodec
@@ -36,10 +38,8 @@ def test_fragments_in_the_name_of_another_peer_are_no_vote():
     epoch, sender, absent_voter = simulation.chain.epoch, 0, PEER_COUNT - 1
     admit_votes(simulation, [sender])
     for fragment_index, holder in enumerate(epoch.layout.cells[0].holders):
-        fragment = messages.Fragment(absent_voter, bytes(8), fragment_index, bytes(8))
-        deliver_message(
-            simulation, sender, holder, messages.StoreFragments(epoch.height, [fragment])
-        )
+        fragment = Fragment(absent_voter, bytes(8), fragment_index, bytes(8))
+        deliver_message(simulation, sender, holder, StoreFragments(epoch.height, [fragment]))
 
     assert sorted(run_round(simulation, range(absent_voter)).counted) == list(range(absent_voter))
 
@@ -49,14 +49,14 @@ def test_replayed_messages_change_no_round():
     recorded_frames = []
     simulation.hooks.on_send.append(
         lambda process, destination, frame: recorded_frames.append(
-            (process.index, destination, messages.encode_messages(frame))
+            (process.index, destination, encode_messages(frame))
         )
     )
     run_round(simulation, range(PEER_COUNT))
     admit_votes(simulation, [0, 1])
 
     for sender, destination, frame in list(recorded_frames):
-        simulation.nodes[destination].process.receive_frame(sender, messages.decode_messages(frame))
+        simulation.nodes[destination].process.receive_frame(sender, decode_messages(frame))
     simulation.scheduler.advance_time(60)
 
     assert simulation.last_final_round == 1
@@ -74,9 +74,9 @@ def test_undecodable_uploads_do_not_stop_rounds(is_holder_lost):
 
     def corrupt_uploads(process, destination, frame):
         for index, message in enumerate(frame):
-            if process.index == 0 and isinstance(message, messages.Upload):
+            if process.index == 0 and isinstance(message, Upload):
                 slices = [b"\xff" * 20] * len(message.slices)
-                frame[index] = messages.Upload(message.height, message.vote_id, slices)
+                frame[index] = Upload(message.height, message.vote_id, slices)
 
     simulation.hooks.on_send.insert(0, corrupt_uploads)
     for round_number in (1, 2, 3):
@@ -106,11 +106,11 @@ def test_any_registered_peer_can_read_the_vote_of_another():
         lambda _, destination, frame: replies.extend(frame if destination == reader else [])
     )
 
-    request = messages.FragmentsRequest(epoch.height + 1, epoch.height, voter, None)
+    request = FragmentsRequest(epoch.height + 1, epoch.height, voter, None)
     for holder in cell.holders:
         deliver_message(simulation, reader, holder, request)
 
-    fragments = [f for r in replies if isinstance(r, messages.FragmentsReply) for f in r.fragments]
+    fragments = [f for r in replies if isinstance(r, FragmentsReply) for f in r.fragments]
     assert {fragment.vote_id for fragment in fragments} == {get_vote_id(hash_integers(vote))}
     data_by_index = {fragment.fragment_index: fragment.data for fragment in fragments}
     slices = decode_fragments(data_by_index, cell.slice_count, len(cell.holders))

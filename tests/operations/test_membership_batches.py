@@ -10,9 +10,9 @@ from tallynet.cluster.enrollment import JoinRequest, create_request, install_cer
 from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
-from tallynet.protocol.chain.decision import Decision
-from tallynet.protocol.membership import agent
-from tallynet.protocol.serialization import decode_value
+from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.serialization import decode_value
+from tallynet.protocol.services.membership import agent
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.cluster.support import (

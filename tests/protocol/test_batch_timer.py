@@ -2,17 +2,21 @@ import math
 
 import pytest
 
-from tallynet.protocol.admission.batch_timer import BatchTimer
-from tests.protocol.support import build_context
+from tallynet.protocol.environment.batch_timer import BatchTimer
+from tests.protocol.support import PeerParts
 
 
 def list_flush_times(arrival_times):
-    context, _ = build_context(1_000)
-    timer, pending_times, flush_times, item_count = BatchTimer(context), [*arrival_times], [], 0
-    context.begin_check()
-    while (now := min([context.deadline, *pending_times])) < math.inf:
-        context.now = now
-        context.begin_check()
+    parts = PeerParts(1_000)
+    timer, pending_times, flush_times, item_count = (
+        BatchTimer(parts.environment),
+        [*arrival_times],
+        [],
+        0,
+    )
+    parts.begin_check(0)
+    while (now := min([parts.clock.deadline, *pending_times])) < math.inf:
+        parts.begin_check(now)
         if now in pending_times:
             pending_times.remove(now)
             item_count += 1

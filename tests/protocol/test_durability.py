@@ -5,16 +5,16 @@ from random import Random
 import pytest
 
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.membership.registry import Registry
-from tallynet.protocol.topology.layout import Layout
-from tallynet.protocol.topology.partition import Partition
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import Placement
+from tallynet.protocol.records.registry import Registry
 
 UPLINK_MIXES = [[0], [256, 5_000, 5_000, 5_000], [256] * 2 + [1_000] * 5 + [5_000] * 3]
 
 
 def build_layout(members):
     registry = Registry(tuple(members))
-    return Layout(Settings(), Partition(Settings(), registry, registry.indices), registry.indices)
+    return Layout(Settings(), Placement(Settings(), registry, registry.indices), registry.indices)
 
 
 def is_survived(layout, lost_peers):

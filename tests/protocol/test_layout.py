@@ -7,11 +7,11 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.membership.registry import Registry
-from tallynet.protocol.submission.delegation import assign_delegates
-from tallynet.protocol.tallying.task_graph import Task, TaskGraph, TaskKind
-from tallynet.protocol.topology.layout import Layout
-from tallynet.protocol.topology.partition import Partition
+from tallynet.protocol.placement.delegation import assign_delegates
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import Placement
+from tallynet.protocol.placement.task_graph import Task, TaskGraph, TaskKind
+from tallynet.protocol.records.registry import Registry
 
 DEFAULT_SETTINGS = Settings()
 UPLINKS_KBPS = [256] * 2 + [1_000] * 5 + [5_000] * 3
@@ -24,10 +24,10 @@ def build_registry(peer_count):
 
 
 def build_layout(registry, absent=(), absent_at_rebalance=(), settings=DEFAULT_SETTINGS):
-    partition = Partition(
+    placement = Placement(
         settings, registry, registry.indices - PeerSet.from_indices(absent_at_rebalance)
     )
-    return Layout(settings, partition, registry.indices - PeerSet.from_indices(absent))
+    return Layout(settings, placement, registry.indices - PeerSet.from_indices(absent))
 
 
 def list_connections(layout):
@@ -105,7 +105,7 @@ def test_unreachable_peers_have_no_role_and_cells_stay_durable(seed):
     servers |= {holder for cell in layout.cells for holder in cell.holders}
     assert servers.isdisjoint(absent)
     for cell in layout.cells:
-        assert len(cell.holders) == layout.partition.cell_holder_count
+        assert len(cell.holders) == layout.placement.cell_holder_count
         assert cell.required_fragment_count - len(cell.voters) * 3 // 10 >= cell.slice_count
 
 
@@ -188,7 +188,7 @@ def test_repair_cells_equal_a_search_of_all_fragment_indices(peer_count):
     ]
     for peer in registry.members:
         expected_cells = [index for index, peers in enumerate(repairers) if peer in peers]
-        assert layout.list_repair_cells(peer, 5, old.partition, 3) == expected_cells
+        assert layout.list_repair_cells(peer, 5, old.placement, 3) == expected_cells
 
 
 def test_delegates_are_fast_and_evenly_loaded():

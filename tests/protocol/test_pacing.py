@@ -4,31 +4,32 @@ import math
 
 import pytest
 
-from tallynet.protocol.messages import encode_messages
-from tallynet.protocol.submission.disperser import Disperser
-from tallynet.protocol.submission.upload_bases import UploadBases
+from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
-from tests.protocol.support import build_context
+from tests.protocol.support import PeerParts
 
 ROUND_TRIP_SECONDS = 0.08
 
 
 def disperse_vote(uplink_kbps, slice_bytes):
     """Return (send time, time at which it has left the uplink) for each message."""
-    context, history = build_context(uplink_kbps)
-    settings, cell = context.settings, history.epoch.layout.cells[0]
+    parts = PeerParts(uplink_kbps)
+    settings, cell = parts.settings, parts.history.epoch.layout.cells[0]
     codec = VectorCodec(settings.probe_count, settings.class_count, None)
-    disperser = Disperser(context, history.epoch, cell, codec, UploadBases(settings))
-    disperser.disperse_vote(context.index, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
+    disperser = Disperser(
+        parts.environment, parts.detector, parts.history.epoch, cell, codec, UploadBases(settings)
+    )
+    disperser.disperse_vote(0, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0
-    while context.deadline < math.inf:
-        context.now = context.deadline
-        context.begin_check()
+    while parts.clock.deadline < math.inf:
+        parts.begin_check(parts.clock.deadline)
         disperser.check_timeouts()
-        for _, message in context.take_effects().messages:
+        for _, message in parts.take_messages():
             seconds = len(encode_messages([message])) * 8 / 1000 / uplink_kbps
-            idle_time = max(idle_time, context.now) + seconds
-            times.append((context.now, idle_time))
+            idle_time = max(idle_time, parts.clock.now) + seconds
+            times.append((parts.clock.now, idle_time))
     assert len(times) == len(cell.holders) - 1
     return times
 

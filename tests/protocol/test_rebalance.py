@@ -1,11 +1,11 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.decision import Abort, Bootstrap, Decision, Final
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.disk import Disk
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.protocol.topology.rebalance import plan_rebalance
+from tallynet.protocol.records.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.simulation.storage import Storage
 
 FINAL = Final(PeerSet(), b"", b"", ())
@@ -21,25 +21,25 @@ class Fleet:
         self.decide(outcome=Bootstrap())
 
     def decide(self, absent=(), uplinks=None, outcome=FINAL):
-        """Return whether the decision starts a partition."""
+        """Return whether the decision starts a placement."""
         epoch = self.history.epoch
         reachable = epoch.registry.indices - PeerSet.from_indices(absent)
         decision = Decision(*epoch.position, outcome, reachable)
         self.history.append_decisions([plan_rebalance(Settings(), epoch, decision, uplinks or {})])
-        return self.history.epoch.partition_height == self.history.height
+        return self.history.epoch.placement_height == self.history.height
 
 
-def test_partition_is_kept_until_over_5_percent_of_the_peers_have_left_or_returned():
+def test_placement_is_kept_until_over_5_percent_of_the_peers_have_left_or_returned():
     fleet = Fleet(1_000)
     absent_counts = [10, 50, 51, 1, 0]
     assert [fleet.decide(range(count)) for count in absent_counts] == [0, 0, 1, 0, 1]
 
 
-def test_abort_starts_a_partition():
+def test_abort_starts_a_placement():
     assert Fleet(1_000).decide([1], outcome=Abort("reason"))
 
 
-def test_cell_without_enough_replacements_starts_a_partition():
+def test_cell_without_enough_replacements_starts_a_placement():
     fleet = Fleet(1_000)
     assert fleet.decide(fleet.history.epoch.layout.cells[0].holders[:40])
 

@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
-from tallynet.protocol.messages import MeasurementReply
-from tallynet.protocol.topology.uplink_meter import UplinkMeter
-from tests.protocol.support import build_context
+from tallynet.protocol.messages.links import MeasurementReply
+from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
+from tests.protocol.support import PeerParts
 
 ROUND_TRIP_SECONDS = 0.08
 HEIGHT_SECONDS = 5
@@ -16,8 +16,10 @@ class MeteredPeer:
     """`get_delays(time)` returns the extra delays of the two replies to a sample."""
 
     def __init__(self, hint_kbps, actual_kbps, get_delays=lambda _: (0, 0)):
-        self.context, history = build_context(hint_kbps)
-        self.meter = UplinkMeter(self.context, history)
+        self.parts = PeerParts(hint_kbps)
+        self.meter = UplinkMeter(
+            self.parts.environment, self.parts.detector, Random(0), self.parts.history
+        )
         self.actual_kbps, self.get_delays = actual_kbps, get_delays
         self.lost_steps = set()
         self.step_count = self.sample_count = 0
@@ -25,37 +27,36 @@ class MeteredPeer:
 
     def run_until(self, time):
         """Return the rate that a vote would report."""
-        context = self.context
-        while context.deadline <= time:
-            context.now = max(context.now, context.deadline)
-            context.begin_check()
+        parts = self.parts
+        while parts.clock.deadline <= time:
+            parts.begin_check(max(parts.clock.now, parts.clock.deadline))
             self.meter.check_timeouts(is_link_busy=False)
-            if messages := context.take_effects().messages:
+            if messages := parts.take_messages():
                 self.step_count += 1
                 if self.step_count not in self.lost_steps:
                     self.answer_requests(messages)
-        return context.measured_uplink_kbps
+        return self.meter.get_measured_uplink()
 
     def run_heights_until(self, time):
         """Like `run_until`, with a decision every `HEIGHT_SECONDS`."""
         for start in range(0, time, HEIGHT_SECONDS):
             self.meter.handle_new_height()
-            self.context.schedule_check(start)
+            self.parts.clock.schedule_check(start)
             self.run_until(start + HEIGHT_SECONDS)
-        return self.context.measured_uplink_kbps
+        return self.meter.get_measured_uplink()
 
     def answer_requests(self, messages):
-        context, (peer, last_request) = self.context, messages[-1]
+        parts, (peer, last_request) = self.parts, messages[-1]
         if last_request.padding:
             assert peer == self.nearest_peer
             self.sample_count += 1
-            delays = list(self.get_delays(context.now))
+            delays = list(self.get_delays(parts.clock.now))
             delays[1] += len(last_request.padding) * 8 / 1000 / self.actual_kbps
         else:  # the last candidate replies first
             self.nearest_peer, messages, delays = peer, messages[::-1], [0] * len(messages)
-        time = context.now + ROUND_TRIP_SECONDS
+        time = parts.clock.now + ROUND_TRIP_SECONDS
         for (sender, request), delay in zip(messages, delays, strict=True):
-            context.now = max(context.now, time + delay)
+            parts.clock.advance_time(max(parts.clock.now, time + delay))
             self.meter.handle_reply(sender, MeasurementReply(request.height, request.request_id))
 
 
@@ -88,7 +89,7 @@ def test_right_hint_is_not_corrected_under_load(kbps, delayed_reply):
 
 def test_right_hint_takes_one_sample_per_interval():
     peer = MeteredPeer(1_000, 1_000)
-    peer.run_until(2.5 * peer.context.timing.measurement_interval_seconds)
+    peer.run_until(2.5 * peer.parts.timing.measurement_interval_seconds)
     assert peer.sample_count == 3
 
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 import uvloop
 
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
-from tallynet.protocol.membership.signatures import sign_change
+from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
 from tallynet.runtime.limits import TransportLimits

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.membership.signatures import sign_change
+from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime import framing
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
 from tests.runtime.support import (

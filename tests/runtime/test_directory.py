@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.membership.signatures import sign_change, verify_change
+from tallynet.protocol.records.signatures import sign_change, verify_change
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.keys import generate_operator_key
 

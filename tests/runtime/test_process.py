@@ -14,7 +14,8 @@ import msgspec
 import pytest
 
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages import WIRE_VERSION, Ping, Pong, decode_messages, encode_messages
+from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_messages
+from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.runtime.database import DATABASE_NAME
 from tests.cluster.support import wait_until
 from tests.runtime import support

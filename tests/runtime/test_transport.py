@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
-from tallynet.protocol.messages import LARGE_FRAME_BYTES
+from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 from tallynet.runtime.connection import Connection
 from tallynet.runtime.framing import MAX_CHUNK_BYTES, MAX_FRAME_BYTES
 from tallynet.runtime.sockets import Source, connect_socket

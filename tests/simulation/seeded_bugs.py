@@ -10,18 +10,18 @@ from types import CodeType
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.quorum import QuorumRule
-from tallynet.protocol.admission.cell_leader import CellLeader
-from tallynet.protocol.admission.cell_log import CellState
-from tallynet.protocol.admission.dispersal_tracker import DispersalTracker
-from tallynet.protocol.admission.holder import Holder
-from tallynet.protocol.context import Retries
-from tallynet.protocol.deciding.proposer import Proposer
-from tallynet.protocol.membership.registry import Registry
-from tallynet.protocol.recovery.freshness import Freshness
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.placement.layout import build_layout
+from tallynet.protocol.records.cell_log import CellState
+from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.acceptors import DurableAcceptor
-from tallynet.protocol.submission.voter import Voter
-from tallynet.protocol.tallying.task_output import combine_inputs
-from tallynet.protocol.topology.layout import build_layout
+from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.holder.holder import Holder
+from tallynet.protocol.roles.leader.cell_leader import CellLeader
+from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
+from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.roles.voter.voter import Voter
+from tallynet.protocol.services.tallying.task_output import combine_inputs
 from tallynet.simulation.scenario import Fault, Scenario
 
 
@@ -72,8 +72,8 @@ SEEDED_BUGS = {
         [
             Patch(
                 Holder._report_fragments,
-                "call_after_sync(lambda: context.send_message(ballot.peer, receipts))",
-                "request_sync(); context.send_message(ballot.peer, receipts)",
+                "call_after_sync(lambda: self._outbox.send_message(ballot.peer, receipts))",
+                "request_sync(); self._outbox.send_message(ballot.peer, receipts)",
             )
         ],
     ),
@@ -139,7 +139,7 @@ SEEDED_BUGS = {
     ),
     "rolled_back_disk_is_trusted": SeededBug(
         _FORK_CHECKS,
-        [Patch(QuorumRule.is_quorum, "min(suspect_count, self.rollback_tolerance)", "0")],
+        [Patch(QuorumRule.is_quorum, "min(restarted_count, self.rollback_tolerance)", "0")],
         is_split_history,
     ),
     "wiped_member_is_counted": SeededBug(
@@ -197,7 +197,8 @@ SEEDED_BUGS = {
         has_duels,
     ),
     "requests_are_never_repeated": SeededBug(
-        {"liveness"}, [Patch(Retries.claim_send, "context.now < entry.repeat_time:", "True:")]
+        {"liveness"},
+        [Patch(Retries.should_transmit, "self._clock.now < entry.repeat_time:", "True:")],
     ),
 }
 

@@ -2,9 +2,9 @@
 
 from collections import Counter
 
-from tallynet.protocol.chain.decision import Abort
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Settings
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.simulation import Simulation
 

@@ -4,10 +4,13 @@ import itertools
 
 import pytest
 
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import get_vote_id
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.cell_log import CellReply
+from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.messages.reports import VoteLost
+from tallynet.protocol.messages.tallying import TaskResult
+from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -28,15 +31,15 @@ from tests.simulation.support import (
 
 def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
     simulation = start_network(10, holders_per_cell=5)
-    sleeper_cell, blocked_cell = simulation.chain.epoch.layout.cells
-    sleeper = sleeper_cell.holders[0]
-    admit_votes(simulation, [sleeper])
-    simulation.stop_peers([sleeper, *blocked_cell.holders[:3]])
+    offline_voter_cell, blocked_cell = simulation.chain.epoch.layout.cells
+    offline_voter = offline_voter_cell.holders[0]
+    admit_votes(simulation, [offline_voter])
+    simulation.stop_peers([offline_voter, *blocked_cell.holders[:3]])
 
     final_round = run_round(simulation, list_running_peers(simulation))
 
     assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
-    assert sleeper in final_round.counted
+    assert offline_voter in final_round.counted
 
 
 @pytest.mark.parametrize("peer_count", [1, 2, 3, 5, 24])
@@ -76,7 +79,7 @@ def test_attempt_is_aborted_if_no_reachable_peer_has_a_closed_set():
     simulation = start_network(5, holders_per_cell=1)
     lost_peer = (get_status(simulation, 0).proposer + 1) % 5
     cell_index = get_status(simulation, lost_peer).cell
-    simulation.network.lost_types = {messages.TaskResult}
+    simulation.network.lost_types = {TaskResult}
     admit_votes(simulation, [lost_peer])
     simulation.scheduler.advance_time(1)
     simulation.stop_peers([lost_peer])
@@ -93,12 +96,14 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
     process, report_times = simulation.nodes[0].process, []
     simulation.hooks.on_send.append(
         lambda _, __, frame: report_times.extend(
-            simulation.scheduler.now for item in frame if isinstance(item, messages.VoteLost)
+            simulation.scheduler.now for item in frame if isinstance(item, VoteLost)
         )
     )
-    restorer = process.peer._talliers.get_tallier(simulation.chain.epoch.height).restorer
+    reconstruction = process.peer._height_states.get_state(
+        simulation.chain.epoch.height
+    ).reconstruction
     for _ in range(40):
-        restorer.rebuild_vote(1, bytes(8))  # no holder has such a vote
+        reconstruction.rebuild_vote(1, bytes(8))  # no holder has such a vote
         process.request_flush()
         simulation.scheduler.advance_time(1)
 
@@ -112,15 +117,15 @@ def test_vote_is_carried_over_if_its_holders_return_before_the_close():
     members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
     cell = simulation.chain.epoch.layout.cells[0]
-    sleeper, absent_holders = cell.other_voters[0], cell.holders[:6]
-    admit_votes(simulation, [sleeper])
-    simulation.stop_peers([sleeper, *absent_holders])
+    offline_voter, absent_holders = cell.other_voters[0], cell.holders[:6]
+    admit_votes(simulation, [offline_voter])
+    simulation.stop_peers([offline_voter, *absent_holders])
     submit_votes(simulation, list_running_peers(simulation)[:3])
     simulation.scheduler.advance_time(120)
     assert len(list_abort_reasons(simulation)) == 1
     start_peers(simulation, absent_holders)
 
-    assert sleeper in run_round(simulation, list_running_peers(simulation)).counted
+    assert offline_voter in run_round(simulation, list_running_peers(simulation)).counted
 
 
 def block_cell_after_one_vote(timing):
@@ -144,7 +149,7 @@ def test_vote_of_a_running_voter_is_not_carried_while_its_request_is_delayed():
     simulation = block_cell_after_one_vote(FIXED_RATES)
     submit_votes(simulation, list_running_peers(simulation))
     simulation.scheduler.advance_time(1)
-    simulation.network.lost_types.add(messages.AdmitRequest)
+    simulation.network.lost_types.add(AdmitRequest)
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
     simulation.scheduler.advance_time(FIXED_RATES.ping_timeout_seconds)
     assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1
@@ -155,7 +160,7 @@ def test_vote_of_an_absent_voter_is_carried_before_phase_1_has_ended():
     simulation.wait_until(
         lambda: simulation.count_marks()[Mark.ABORTED_FOR_CELL], TIMEOUT_SECONDS, "the abort"
     )
-    simulation.network.lost_types.add(messages.CellReply)
+    simulation.network.lost_types.add(CellReply)
     submit_votes(simulation, list_running_peers(simulation))
     simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
     assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1

@@ -8,17 +8,21 @@ from msgspec import structs
 
 from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import CellEntry, compute_log_hash
-from tallynet.protocol.context import MAX_REDIRECTION_COUNT, Retries
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.retries import MAX_REDIRECTION_COUNT
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
-from tallynet.protocol.marks import Mark
+from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellClosed, CellRequest
+from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.protocol.placement import layout
+from tallynet.protocol.records.cell_log import CellEntry, compute_log_hash
+from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
-from tallynet.protocol.serialization import encode_value
-from tallynet.protocol.timing import Timing
-from tallynet.protocol.topology import layout
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
+from tests.protocol.support import PeerParts
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -50,8 +54,8 @@ def test_idle_peers_only_compare_heights(stopped_count):
     counts = count_sent_messages(simulation)
     simulation.scheduler.advance_time(10 * Timing().gossip_interval_seconds)
 
-    assert counts.keys() == {messages.Ping, messages.Pong}
-    assert counts[messages.Ping] <= 10 * 20
+    assert counts.keys() == {Ping, Pong}
+    assert counts[Ping] <= 10 * 20
 
 
 def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
@@ -65,7 +69,7 @@ def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
     run_round(simulation, voters)
 
     epoch = simulation.chain.epoch
-    assert epoch.partition_height == old_epoch.partition_height
+    assert epoch.placement_height == old_epoch.placement_height
     assert lost_peers.isdisjoint(holder for cell in epoch.layout.cells for holder in cell.holders)
     assert next(epoch.layout.iterate_proposers(epoch.height)) not in lost_peers
     assert sorted(run_round(simulation, voters).counted) == voters
@@ -78,16 +82,16 @@ def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():
 def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
     simulation = start_network(3)
     leader = get_status(simulation, 0).cell_leader
-    rival, holder = (peer for peer in range(3) if peer != leader)
-    prepare = Prepare(Ballot(100, rival, 0), (NO_BALLOT, 0))
-    simulation.nodes[holder].process.receive_frame(rival, [messages.CellRequest(2, prepare)])
+    competing_leader, holder = (peer for peer in range(3) if peer != leader)
+    prepare = Prepare(Ballot(100, competing_leader, 0), (NO_BALLOT, 0))
+    simulation.nodes[holder].process.receive_frame(competing_leader, [CellRequest(2, prepare)])
 
     assert len(run_round(simulation, range(3)).counted) == 3
 
 
 def test_holder_that_missed_the_close_keeps_the_closed_set():
     simulation = start_network(5)
-    simulation.network.lost_types = {messages.CellClosed}
+    simulation.network.lost_types = {CellClosed}
     run_round(simulation, range(5))
     simulation.scheduler.advance_time(1)
 
@@ -100,7 +104,7 @@ def test_cell_leaders_that_suspect_all_voters_do_not_shrink_the_next_layout():
 
     def report_all_unreachable(process, destination, frame):
         for position, message in enumerate(frame):
-            if isinstance(message, messages.CellReport) and message.coverage is not None:
+            if isinstance(message, CellReport) and message.closed_set_checksum is not None:
                 voters = cells[message.cell_index].voters
                 frame[position] = structs.replace(message, unreachable=voters)
 
@@ -172,8 +176,8 @@ def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():
-    retries = Retries(start_network(1).nodes[0].process.peer._context)
-    sent_count = sum(retries.claim_send("key", peer) for peer in range(100))
+    retries = PeerParts().detector.create_retries()
+    sent_count = sum(retries.should_transmit("key", peer) for peer in range(100))
     assert sent_count == 1 + MAX_REDIRECTION_COUNT
 
 
@@ -182,7 +186,7 @@ def record_entry_recipients(simulation):
     recipients = []
 
     def record_frame(_, destination, frame):
-        requests = [item.request for item in frame if isinstance(item, messages.CellRequest)]
+        requests = [item.request for item in frame if isinstance(item, CellRequest)]
         recipients.extend(destination for r in requests if isinstance(r, Accept) and r.entries)
 
     simulation.hooks.on_send.append(record_frame)
@@ -210,11 +214,11 @@ def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_
     simulation = start_network(3)
     peer, now = simulation.nodes[0].process.peer, simulation.scheduler.now
     logs = [(encode_value(CellEntry({voter: bytes(8)})),) for voter in range(2)]
-    peer.handle_message(1, messages.CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0])), now)
+    peer.handle_message(1, CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0])), now)
     log_hash = compute_log_hash(logs[adopted_voter])
-    peer.handle_message(2, messages.CellAdopt(2, Ballot(101, 2, 0), 1, log_hash), now)
+    peer.handle_message(2, CellAdopt(2, Ballot(101, 2, 0), 1, log_hash), now)
 
-    state = read_acceptor_state(peer._context.disk, 2, CELL_LOG)
+    state = read_acceptor_state(peer._disk, 2, CELL_LOG)
     assert (state.promised.counter, state.log.entries) == (101, logs[0])
     assert state.log.ballot.counter == expected_counter
 
@@ -228,7 +232,7 @@ def test_cell_leader_repeats_no_entry_while_replies_arrive():
     cuts = [Cut(source, PeerSet.from_indices([peer]), is_buffering=True) for peer in holders]
 
     def delay_entry(_, destination, frame):
-        if any(isinstance(message, messages.CellAppend) for message in frame):
+        if any(isinstance(message, CellAppend) for message in frame):
             simulation.network.cuts.append(cuts[holders.index(destination)])
 
     simulation.hooks.on_send.append(delay_entry)
@@ -262,4 +266,4 @@ def test_slice_of_a_holder_that_stopped_before_the_round_is_not_restored():
     simulation.scheduler.advance_time(1)
     message_counts = count_sent_messages(simulation)
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 23
-    assert message_counts[messages.RestoreRequest] == 0
+    assert message_counts[RestoreRequest] == 0

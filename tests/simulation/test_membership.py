@@ -2,10 +2,10 @@
 
 from msgspec import structs
 
-from tallynet.protocol import messages
-from tallynet.protocol.chain.decision import Abort, Decision, Proposal
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.serialization import encode_value
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.history import FreshnessReply, LabelsReply
+from tallynet.protocol.records.decision import Abort, Decision, Proposal
+from tallynet.protocol.records.serialization import encode_value
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -32,7 +32,7 @@ def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
     simulation = start_network(7)
     for peer in range(3):
         simulation.wipe_peer(peer)
-    simulation.network.lost_types = {messages.FreshnessReply}
+    simulation.network.lost_types = {FreshnessReply}
     simulation.start_peers(range(3))
     simulation.request_removal(simulation.nodes[6].process, [3, 4])
     simulation.scheduler.advance_time(60)
@@ -47,7 +47,7 @@ def test_removal_waits_until_the_remaining_peers_have_all_labels():
     simulation = start_network(3)
     for _ in range(3):
         run_round(simulation, range(3))
-    simulation.network.lost_types = {messages.LabelsReply}
+    simulation.network.lost_types = {LabelsReply}
     join_peers(simulation, 2)
     simulation.request_removal(simulation.nodes[3].process, range(3))
     simulation.scheduler.advance_time(60)

@@ -3,10 +3,10 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol import messages
-from tallynet.protocol.closing.supervisor import Supervisor
-from tallynet.protocol.messages import FragmentsRequest, TaskRequest, TaskResult
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.tallying import FragmentsRequest, TaskRequest, TaskResult
+from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -71,12 +71,16 @@ def test_tally_is_recomputed_if_a_poll_refutes_the_reports_of_a_minority(monkeyp
     simulation = start_network(10)
     layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
     proposer = next(layout.iterate_proposers(height))
-    victim = next(peer for peer in layout.cells[0].holders if peer != proposer)  # counts a slice
-    simulation.network.lost_types.add(messages.TaskResult)
+    stopped_peer = next(
+        peer for peer in layout.cells[0].holders if peer != proposer
+    )  # counts a slice
+    simulation.network.lost_types.add(TaskResult)
     admit_votes(simulation, range(10))
-    simulation.stop_peers([victim])
+    simulation.stop_peers([stopped_peer])
     suspected = PeerSet.from_indices(layout.ranked[-5:])
-    unreachable = property(lambda _: suspected | PeerSet.from_indices([victim]), lambda *_: None)
+    unreachable = property(
+        lambda _: suspected | PeerSet.from_indices([stopped_peer]), lambda *_: None
+    )
     monkeypatch.setattr(Supervisor, "unreachable", unreachable, raising=False)
     simulation.scheduler.advance_time(30)
     simulation.network.lost_types.clear()
@@ -159,7 +163,7 @@ def test_round_waits_for_a_silent_voter_only_once_and_again_after_its_return():
     simulation.network.remove_cut(cut)
     simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
     simulation.scheduler.advance_time(3)
-    simulation.network.lost_types.add(messages.Pong)  # the leader's own ping tells it nothing
+    simulation.network.lost_types.add(Pong)  # the leader's own ping tells it nothing
     submit_votes(simulation, others)
     simulation.scheduler.advance_time(3)
     simulation.network.lost_types.clear()
@@ -170,7 +174,7 @@ def test_round_waits_for_a_silent_voter_only_once_and_again_after_its_return():
 def test_round_waits_for_a_voter_whose_suspicion_is_older_than_the_voting():
     simulation, voter = start_network_with_last_voter()
     process = simulation.nodes[get_status(simulation, voter).cell_leader].process
-    simulation.network.lost_types |= {messages.Ping, messages.Pong}
+    simulation.network.lost_types |= {Ping, Pong}
     process.report_failure(voter)
     simulation.scheduler.advance_time(1)
     submit_votes(simulation, set(simulation.nodes) - {voter})

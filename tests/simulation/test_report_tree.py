@@ -5,8 +5,8 @@ from collections import defaultdict
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.closing.router import Router
-from tallynet.protocol.messages import CellReport, Directive
+from tallynet.protocol.messages.reports import CellReport, CloseRequest
+from tallynet.protocol.services.routing.router import Router
 from tallynet.simulation.network import Cut
 from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
 
@@ -22,7 +22,8 @@ def simulation():
 
 def list_path(simulation, cell_index):
     """Return the peers from a cell's leader to the proposer."""
-    router = Router(simulation.nodes[0].process.peer._context, simulation.chain.epoch)
+    peer = simulation.nodes[0].process.peer
+    router = Router(peer._environment, peer._detector, simulation.chain.epoch)
     return [next(router.iterate_candidates(level, cell_index)) for level in range(TOP_LEVEL + 1)]
 
 
@@ -55,7 +56,7 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     simulation.scheduler.advance_time(60)  # the retransmissions have their longest interval now
     message_counts = count_sent_messages(simulation)
     simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay_seconds)
-    assert 0 < message_counts[Directive] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
+    assert 0 < message_counts[CloseRequest] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
 
 
 def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():

@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table, VoteState
-from tallynet.protocol.submission.voter import Vote
-from tallynet.protocol.tallying.talliers import MAX_FINISHED_HEIGHT_COUNT
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.protocol.services.tallying.height_states import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.vector import parse_vector
@@ -148,5 +148,5 @@ def test_reading_many_tallies_keeps_few_in_memory():
     for round_number in [*range(1, 9), 1]:
         read_tally(simulation, 0, round_number)
 
-    loaded_heights = simulation.nodes[0].process.peer._talliers._stores
+    loaded_heights = simulation.nodes[0].process.peer._height_states._stores
     assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt

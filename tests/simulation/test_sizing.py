@@ -12,8 +12,8 @@ from click.testing import CliRunner
 from tallynet.cli.main import main
 from tallynet.protocol.chain import history
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.messages import Pong
-from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.scheduler import Scheduler
 from tallynet.simulation.sizing import cpu

@@ -3,10 +3,11 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import HistoryPage, HistoryRequest, RelayChunk, RelayReply
-from tallynet.protocol.recovery import catch_up
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.history import HistoryPage, HistoryRequest
+from tallynet.protocol.messages.relay import RelayChunk, RelayReply
+from tallynet.protocol.roles.maintenance import catch_up
 from tallynet.simulation.network import Cut
 from tests.simulation.support import (
     count_sent_messages,

@@ -4,12 +4,12 @@ import pytest
 
 from tallynet.consensus.messages import Accept, Ballot, Log, Reply
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import get_vote_id
-from tallynet.protocol.chain.decision import Abort, Decision, Final, Proposal
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import RelayReply
-from tallynet.protocol.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
+from tallynet.protocol.messages.relay import RelayReply, RelayRequest
+from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.protocol.records.decision import Abort, Decision, Final, Proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
 from tallynet.simulation.reference import hash_integers
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import parse_vector
@@ -32,9 +32,7 @@ def test_acceptor_refuses_a_final_below_the_quorum():
         decision = Decision(2, epoch.previous_hash, 1, 1, final, epoch.registry.indices)
         entry = encode_value(Proposal(decision, encoded_labels))
         accept = Accept(Ballot(ballot_counter, 1, 0), 0, (entry,))
-        node.process.receive_frame(
-            1, [messages.RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)]
-        )
+        node.process.receive_frame(1, [RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)])
         simulation.scheduler.advance_time(1)
         return simulation.ledger.heights[2].decision_acceptors[decision.compute_hash()]
 
@@ -47,9 +45,9 @@ def test_undecodable_slice_counts_as_abstentions():
     simulation = start_network(5)
     abstentions = [-1] * PROBE_COUNT
     simulation.clients[0].set_vector(1, abstentions)
-    fragment = messages.Fragment(0, get_vote_id(hash_integers(abstentions)), 0, b"\xff" * 200)
+    fragment = Fragment(0, get_vote_id(hash_integers(abstentions)), 0, b"\xff" * 200)
     holder = simulation.chain.epoch.layout.cells[0].holders[0]
-    simulation.nodes[holder].process.receive_frame(0, [messages.StoreFragments(2, [fragment])])
+    simulation.nodes[holder].process.receive_frame(0, [StoreFragments(2, [fragment])])
 
     assert len(run_round(simulation, range(5)).counted) == 5
     assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1

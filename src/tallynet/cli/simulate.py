@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 import click
 
-from tallynet.protocol.marks import Mark
+from tallynet.protocol.environment.marks import Mark
 from tallynet.simulation.runner import RunResult, run_seed, run_seeds
 
 

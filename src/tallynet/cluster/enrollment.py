@@ -10,7 +10,7 @@ from tallynet.cluster.creation import build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.membership.signatures import verify_change
+from tallynet.protocol.records.signatures import verify_change
 from tallynet.runtime.directory import (
     CONFIG_NAME,
     CONTACTS_NAME,

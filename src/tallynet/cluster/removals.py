@@ -3,8 +3,8 @@
 import contextlib
 
 from tallynet.client import Client, ClientError
-from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Decision
-from tallynet.protocol.serialization import decode_value
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
+from tallynet.protocol.records.serialization import decode_value
 
 
 class RemovalReader:

@@ -12,7 +12,7 @@ from tallynet.cluster.ledger import update_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member, Removal
-from tallynet.protocol.membership.signatures import sign_change
+from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.documents import read_document
 

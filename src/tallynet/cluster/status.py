@@ -10,7 +10,7 @@ from tallynet.client import ClientError, PeerStatus
 from tallynet.cluster.manifest import Cluster, PeerEntry
 from tallynet.cluster.processes import find_peer_processes
 from tallynet.cluster.removals import RemovalReader
-from tallynet.protocol.interface import Progress
+from tallynet.protocol.records.progress import Progress
 
 QUERY_TIMEOUT_SECONDS = 5.0
 QUERY_THREAD_COUNT = 32

@@ -18,15 +18,15 @@ class AcceptorStatus(enum.Enum):
     """How far an acceptor's state for one instance can be trusted."""
 
     FRESH = enum.auto()  # the process started before the instance did
-    SUSPECT = enum.auto()  # it restarted since, with a disk that may be old
+    RESTARTED = enum.auto()  # it restarted since, with a disk that may be old
     WIPED = enum.auto()  # it is known to have lost its disk since
 
 
 class Responders(Struct, frozen=True, array_like=True):
-    """The acceptors behind a reply. `suspect` and `wiped` are subsets of `members`."""
+    """The acceptors behind a reply. `restarted` and `wiped` are subsets of `members`."""
 
     members: PeerSet = NO_PEERS
-    suspect: PeerSet = NO_PEERS
+    restarted: PeerSet = NO_PEERS
     wiped: PeerSet = NO_PEERS
 
     @classmethod
@@ -34,18 +34,18 @@ class Responders(Struct, frozen=True, array_like=True):
         member = PeerSet.from_indices([index])
         return cls(
             member,
-            member if status is AcceptorStatus.SUSPECT else NO_PEERS,
+            member if status is AcceptorStatus.RESTARTED else NO_PEERS,
             member if status is AcceptorStatus.WIPED else NO_PEERS,
         )
 
     def __or__(self, other: "Responders") -> "Responders":
         """Return the union. A member that replied from two processes keeps its worse status."""
         return Responders(
-            self.members | other.members, self.suspect | other.suspect, self.wiped | other.wiped
+            self.members | other.members, self.restarted | other.restarted, self.wiped | other.wiped
         )
 
     def __sub__(self, peers: PeerSet) -> "Responders":
-        return Responders(self.members - peers, self.suspect - peers, self.wiped - peers)
+        return Responders(self.members - peers, self.restarted - peers, self.wiped - peers)
 
 
 @dataclass(frozen=True)
@@ -60,7 +60,7 @@ class QuorumRule:
     def is_quorum(self, responders: Responders, unreachable: PeerSet) -> bool:
         """Return whether `responders` suffice.
 
-        A quorum that needs suspect members counts only once each member has replied or is
+        A quorum that needs restarted members counts only once each member has replied or is
         `unreachable`. That keeps it safe beyond `rollback_tolerance` whenever a member that
         remembers is reachable.
         """
@@ -69,10 +69,10 @@ class QuorumRule:
             return False
         majority = len(self.members) // 2 + 1
         with_disk = replied - responders.wiped
-        suspect_count = len(with_disk & responders.suspect)
-        if len(with_disk) - suspect_count >= majority:
+        restarted_count = len(with_disk & responders.restarted)
+        if len(with_disk) - restarted_count >= majority:
             return True
         if replied == self.members and len(replied - with_disk) <= self.wipe_tolerance:
             return True
-        required_count = majority + min(suspect_count, self.rollback_tolerance)
+        required_count = majority + min(restarted_count, self.rollback_tolerance)
         return len(with_disk) >= required_count and self.members <= replied | unreachable

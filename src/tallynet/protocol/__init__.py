@@ -1,4 +1,4 @@
 """The peer protocol as a state machine without I/O. `peer.Peer` is the entry point.
 
-A vote passes through `submission`, `admission`, `closing`, `tallying`, `deciding` and `chain`.
+The packages are layers; docs/architecture.md lists them, and CI enforces that imports point down.
 """

@@ -6,8 +6,10 @@ from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol
 
 from msgspec import Struct
 
+from tallynet.protocol.records.progress import Progress
+
 if TYPE_CHECKING:
-    from tallynet.protocol.messages import Message
+    from tallynet.protocol.messages.base import Message
 
 
 class Table(enum.IntEnum):
@@ -75,15 +77,6 @@ class VoteState(enum.Enum):
 class VoteResult(Struct, frozen=True):
     state: VoteState
     attempt: int = 0  # set if `state` is ACKNOWLEDGED
-
-
-class Progress(Struct, frozen=True):
-    """Why the current round is not final yet, as far as this peer knows."""
-
-    vote_count: int
-    quorum: int
-    reachable_count: int | None  # None until the proposer has reported it
-    reason: str
 
 
 class Status(Struct, frozen=True):

@@ -6,25 +6,28 @@ within `Timing.demand_lease_seconds`, which renews the demand for what the peer 
 """
 
 import contextlib
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
+from random import Random
 from typing import Any
 
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import combine_coverage, get_vote_id
 from tallynet.protocol.attempt import Attempt
-from tallynet.protocol.chain.decision import Decision, Final
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.chain.records import build_current_record, build_final_record
-from tallynet.protocol.closing.router import forward_answer
-from tallynet.protocol.context import Context
-from tallynet.protocol.disk import Disk
+from tallynet.protocol.chain.round_records import build_current_record, build_final_record
+from tallynet.protocol.environment.change_verifier import ChangeVerifier
+from tallynet.protocol.environment.clock import PeerClock
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment, Identity
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outbox import PeerOutbox
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
     Effects,
     Key,
-    Progress,
     RoundRecord,
     Status,
     StorageReader,
@@ -32,18 +35,34 @@ from tallynet.protocol.interface import (
     VoteResult,
     VoteState,
 )
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.membership.agent import MembershipAgent
-from tallynet.protocol.membership.registry import Registry
-from tallynet.protocol.recovery.catch_up import CatchUp
-from tallynet.protocol.recovery.freshness import Freshness
-from tallynet.protocol.recovery.repair import Repair
-from tallynet.protocol.serialization import RemoteProtocolError
-from tallynet.protocol.submission.upload_bases import UploadBases
-from tallynet.protocol.submission.voter import Vote
-from tallynet.protocol.tallying.talliers import Talliers
-from tallynet.protocol.timing import Timing
-from tallynet.protocol.topology.uplink_meter import UplinkMeter
+from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.messages.history import (
+    Decided,
+    EncodedLabels,
+    FreshnessReply,
+    FreshnessRequest,
+    HistoryPage,
+    HistoryRequest,
+    LabelsReply,
+    LabelsRequest,
+)
+from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest, Ping, Pong
+from tallynet.protocol.messages.membership import JoinRequest
+from tallynet.protocol.messages.reports import ForwardedReply
+from tallynet.protocol.records.cell_log import combine_checksums, get_vote_id
+from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.maintenance.catch_up import CatchUp
+from tallynet.protocol.roles.maintenance.repair import Repair
+from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
+from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.routing.router import forward_reply
+from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import Vector
 
@@ -63,73 +82,90 @@ class Peer:
         timing: Timing = DEFAULT_TIMING,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
-        self._context = context = Context(genesis, member, Disk(reader), seed, now, timing)
-        self.marks = context.marks
-        self._history = history = History(genesis, context.disk)
-        self._freshness = Freshness(context)
-        self._labels = LabelStore(context, history)
-        self._talliers = Talliers(context, history, self._labels)
+        self._random = random = Random(seed)
+        identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
+        self._identity = identity
+        self._clock = PeerClock(now, timing.tick_interval_seconds)
+        self._outbox = PeerOutbox(member.index)
+        self._environment = environment = Environment(identity, self._clock, self._outbox)
+        self.marks = self._outbox.marks
+        self._disk = disk = Disk(reader)
+        self._write_time = math.inf  # when the outstanding write began
+        self._history = history = History(genesis, disk)
+
+        def get_height() -> int:
+            return history.height
+
+        self._detector = detector = FailureDetector(environment, get_height)
+        self._verifier = verifier = ChangeVerifier(environment, get_height, genesis)
+        self._freshness = Freshness(environment, disk, get_height)
+        self._labels = LabelStore(environment, detector, disk, history)
+        self._height_states = HeightStates(
+            environment, detector, disk, random, history, self._labels
+        )
         self._bases = UploadBases(genesis.settings)
-        self._catch_up = CatchUp(context, history, self._labels, self._apply_decisions)
-        self._membership = MembershipAgent(context, history)
-        self._repair = Repair(context, history, self._labels, self._talliers)
-        self._meter = UplinkMeter(context, history)
-        self._early: deque[tuple[int, messages.Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+        self._catch_up = CatchUp(
+            environment, detector, random, history, self._labels, self._apply_decisions
+        )
+        self._membership = MembershipAgent(environment, detector, verifier, history)
+        self._repair = Repair(environment, disk, history, self._labels, self._height_states)
+        self._meter = UplinkMeter(environment, detector, random, history)
+        self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
-            messages.Ping: context.detector.handle_ping,
-            messages.Decided: self._handle_decided,
-            messages.HistoryRequest: self._catch_up.handle_request,
-            messages.HistoryPage: context.verifier.guard_handler(self._catch_up.handle_page),
-            messages.LabelsRequest: self._labels.handle_request,
-            messages.LabelsReply: self._labels.handle_reply,
-            messages.FreshnessReply: self._handle_freshness_reply,
-            messages.ForwardedAnswer: lambda _, item: forward_answer(
-                context, item.route, item.answer
+            Ping: self._detector.handle_ping,
+            Decided: self._handle_decided,
+            HistoryRequest: self._catch_up.handle_request,
+            HistoryPage: self._verifier.guard_handler(self._catch_up.handle_page),
+            LabelsRequest: self._labels.handle_request,
+            LabelsReply: self._labels.handle_reply,
+            FreshnessReply: self._handle_freshness_reply,
+            ForwardedReply: lambda _, item: forward_reply(
+                self._outbox, history.height, item.route, item.reply
             ),
-            messages.MeasurementRequest: self._meter.handle_request,
-            messages.MeasurementReply: self._meter.handle_reply,
-            messages.JoinRequest: self._handle_join_request,
+            MeasurementRequest: self._meter.handle_request,
+            MeasurementReply: self._meter.handle_reply,
+            JoinRequest: self._handle_join_request,
         }
         self._attempt = self._start_attempt()
 
     # Events
 
-    def handle_message(self, sender: int, message: messages.Message, now: float) -> None:
-        context = self._context
-        context.now = now
-        if context.is_write_stalled:
+    def handle_message(self, sender: int, message: Message, now: float) -> None:
+        self._clock.advance_time(now)
+        if self._is_write_stalled:
             return
-        if type(message) is not messages.Ping:
-            context.detector.record_message(sender)
+        if type(message) is not Ping:
+            self._detector.record_message(sender)
         self._dispatch_message(sender, message)
-        if message.height > context.height:
+        if message.height > self._history.height:
             # The next decision is normally on its way down the relay tree.
-            is_expected = self.is_ready and message.height == context.height + 1
-            is_expected = is_expected and type(message) is not messages.Decided
-            delay = context.timing.pull_delay_seconds if is_expected else 0
+            is_expected = self.is_ready and message.height == self._history.height + 1
+            is_expected = is_expected and type(message) is not Decided
+            delay = self._identity.timing.pull_delay_seconds if is_expected else 0
             self._catch_up.handle_higher_height(sender, message.height, delay)
 
     def handle_connection_failure(self, peer: int, now: float) -> None:
-        self._context.now = now
-        self._context.detector.handle_connection_failure(peer)
+        self._clock.advance_time(now)
+        self._detector.handle_connection_failure(peer)
 
     def handle_write_done(self, now: float) -> None:
-        self._context.now = now
-        self._context.handle_write_done()
+        self._clock.advance_time(now)
+        self._write_time = math.inf
+        self._disk.handle_write_done()
 
     def handle_timeout(self, now: float) -> None:
-        self._context.now = now
-        self._context.begin_check()
-        if self._context.is_write_stalled:
-            self._context.count_mark(Mark.WRITE_STALLED)
-            self._context.schedule_tick()
+        self._clock.advance_time(now)
+        self._clock.begin_check()
+        if self._is_write_stalled:
+            self._outbox.count_mark(Mark.WRITE_STALLED)
+            self._clock.schedule_tick()
             return
-        self._context.detector.check_timeouts()
-        self._context.verifier.check_timeouts()
+        self._detector.check_timeouts()
+        self._verifier.check_timeouts()
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting
         self._catch_up.check_timeouts(is_waiting=is_voting or not self.is_ready)
         self._labels.check_timeouts()
-        self._talliers.check_timeouts()
+        self._height_states.check_timeouts()
         self._membership.check_timeouts()
         if self._attempt is not None:
             self._attempt.check_timeouts()
@@ -138,10 +174,11 @@ class Peer:
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
     def collect_effects(self) -> Effects:
-        context = self._context
-        while context.local_messages:
-            self._dispatch_stored_message(context.index, context.local_messages.popleft())
-        return context.take_effects()
+        while (message := self._outbox.take_local_message()) is not None:
+            self._dispatch_stored_message(self._identity.index, message)
+        if (batch := self._disk.take_batch()) is not None:
+            self._write_time = self._clock.now
+        return self._outbox.take_effects(batch, self._clock.deadline)
 
     # Client requests
 
@@ -160,7 +197,7 @@ class Peer:
     def get_status(self) -> Status:
         epoch, cell = self._history.epoch, self._attempt.cell if self._attempt else None
         return Status(
-            peer=self._context.index,
+            peer=self._identity.index,
             state="ready" if self.is_ready else "catching_up",
             last_final_round=self.last_final_round,
             first_missing_round=self._labels.find_missing_round(),
@@ -174,7 +211,7 @@ class Peer:
         )
 
     def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
-        self._context.now = now
+        self._clock.advance_time(now)
         if self._attempt is None or not self._attempt.is_ready:
             return VoteResult(VoteState.CATCHING_UP)
         if round_number == self._history.epoch.round_number:
@@ -186,7 +223,7 @@ class Peer:
     def get_record(self, round_number: int) -> RoundRecord | None:
         attempt = self._attempt
         if 1 <= round_number <= self.last_final_round:
-            return build_final_record(self._history, self._context.settings, round_number)
+            return build_final_record(self._history, self._identity.settings, round_number)
         if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
             return None
         is_sealed = attempt.progress_report is not None and attempt.progress_report.is_sealed
@@ -195,7 +232,7 @@ class Peer:
     def read_labels(self, round_number: int, now: float) -> Vector | None:
         """Return the labels of a final round, or None while they are being fetched."""
         assert 1 <= round_number <= self.last_final_round
-        self._context.now = now
+        self._clock.advance_time(now)
         return self._labels.fetch_labels(round_number)
 
     def is_retained(self, round_number: int) -> bool:
@@ -203,35 +240,39 @@ class Peer:
 
     def read_tally(self, round_number: int, start: int, stop: int, now: float) -> Tally | None:
         """Return rows of a final, retained round, or None while they are being computed."""
-        self._context.now = now
+        self._clock.advance_time(now)
         decision, final = self._history.get_final(round_number)
-        tallier = self._talliers.get_tallier(decision.height)
-        output = None if tallier is None else tallier.runner.read_rows(start, stop)
-        coverage = combine_coverage(final.coverages)
-        return output.tally if output and output.coverage == coverage else None
+        height_state = self._height_states.get_state(decision.height)
+        output = None if height_state is None else height_state.runner.read_rows(start, stop)
+        checksum = combine_checksums(final.closed_set_checksums)
+        return output.tally if output and output.closed_set_checksum == checksum else None
 
     def read_decision(self, height: int) -> bytes | None:
-        return self._context.disk.read_row(Key(Table.DECISION, height))
+        return self._disk.read_row(Key(Table.DECISION, height))
 
     def read_removal(self, peer: int) -> Removal:
         return self._history.read_removal(peer)
 
     def submit_changes(self, joins: list[Member], removals: list[Removal], now: float) -> None:
         """The caller has verified the operator's signatures."""
-        self._context.now = now
+        self._clock.advance_time(now)
         self._membership.submit_changes(joins, removals)
+
+    @property
+    def _is_write_stalled(self) -> bool:
+        return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
     def _check_final_vote(self, round_number: int, vote: Vote) -> VoteResult:
         """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
-        index = self._context.index
+        index = self._identity.index
         decision, final = self._history.get_final(round_number)
         if index not in final.participants:
             return VoteResult(VoteState.ROUND_CLOSED)
-        counted_id = self._context.disk.read_row(Key(Table.ADMISSION, decision.height))
+        counted_id = self._disk.read_row(Key(Table.ADMISSION, decision.height))
         if counted_id is None and not self.is_retained(round_number):
             return VoteResult(VoteState.ROUND_CLOSED)  # no peer knows the vector any more
         if counted_id is None:
-            store = self._talliers.get_store(decision.height)
+            store = self._height_states.get_store(decision.height)
             if (closed_set := store.fetch_closed_set(store.get_voter_cell(index))) is None:
                 return VoteResult(VoteState.PENDING)
             counted_id = closed_set.get(index)
@@ -240,11 +281,11 @@ class Peer:
         return VoteResult(VoteState.ALREADY_VOTED)
 
     def _find_unsuspected(self, candidates: Iterable[int]) -> int | None:
-        return next((p for p in candidates if p not in self._context.detector.suspected), None)
+        return next((p for p in candidates if p not in self._detector.suspected), None)
 
     def _describe_progress(self) -> Progress:
         attempt = self._attempt
-        if self._context.is_write_stalled:
+        if self._is_write_stalled:
             reason = "this peer is waiting for its disk, and does not answer other peers"
         elif attempt is None:
             reason = "this peer is not registered"
@@ -254,72 +295,74 @@ class Peer:
             reason = "the proposer has reported no votes yet"
         else:
             return attempt.progress_report.progress
-        return Progress(0, self.registry.compute_quorum(self._context.settings), None, reason)
+        return Progress(0, self.registry.compute_quorum(self._identity.settings), None, reason)
 
     # Messages
 
-    def _dispatch_message(self, sender: int, message: messages.Message) -> None:
-        context, attempt = self._context, self._attempt
+    def _dispatch_message(self, sender: int, message: Message) -> None:
+        attempt = self._attempt
         if (handler := self._handlers.get(type(message))) is not None:
             handler(sender, message)
-        elif type(message) is messages.Pong:
+        elif type(message) is Pong:
             pass
-        elif message.height > context.height:
-            if message.height == context.height + 1:
+        elif message.height > self._history.height:
+            if message.height == self._history.height + 1:
                 self._early.append((sender, message))
-        elif isinstance(message, messages.TallyMessage):
+        elif isinstance(message, TallyMessage):
             if sender in self.registry.members:
-                self._talliers.handle_message(sender, message)
-        elif message.height < context.height:
+                self._height_states.handle_message(sender, message)
+        elif message.height < self._history.height:
             # Other senders notice that they are behind by pinging.
-            if type(message) is messages.FreshnessRequest:
-                context.send_message(sender, messages.Pong(context.height))
+            if type(message) is FreshnessRequest:
+                self._outbox.send_message(sender, Pong(self._history.height))
         elif attempt is not None and sender in attempt.epoch.registry.members:
             attempt.handlers[type(message)](sender, message)
 
-    def _dispatch_stored_message(self, sender: int, message: messages.Message) -> None:
+    def _dispatch_stored_message(self, sender: int, message: Message) -> None:
         """Handle a message whose connection is no longer at hand to be closed for an error."""
         with contextlib.suppress(RemoteProtocolError):
             self._dispatch_message(sender, message)
 
-    def _handle_freshness_reply(self, sender: int, reply: messages.FreshnessReply) -> None:
+    def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(sender, reply)
         if self._attempt is not None:
             self._attempt.cell_leader.handle_freshness_reply(sender, reply)
 
-    def _handle_join_request(self, sender: int, request: messages.JoinRequest) -> None:
+    def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
         self._membership.handle_join_request(sender, request)
-        self._context.send_message(sender, messages.Pong(self._context.height))
+        self._outbox.send_message(sender, Pong(self._history.height))
 
-    def _handle_decided(self, sender: int, message: messages.Decided) -> None:
-        if self._attempt is None or message.height != self._context.height + 1:
+    def _handle_decided(self, sender: int, message: Decided) -> None:
+        if self._attempt is None or message.height != self._history.height + 1:
             return
         if (found := self._attempt.fleet_acceptor.find_proposal(message.decision_hash)) is not None:
             proposal, labels = found
             if labels is not None:
-                encoded = messages.EncodedLabels(is_delta=True, payload=proposal.labels)
+                encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
                 self._labels.store_labels(proposal.decision.round_number, encoded, labels)
             self._apply_decisions([proposal.decision])
 
     # Heights
 
     def _apply_decisions(self, decisions: list[Decision]) -> None:
-        context, history, ended = self._context, self._history, self._attempt
+        history, ended = self._history, self._attempt
         if ended is not None:
-            decided = messages.Decided(context.height + 1, decisions[0].compute_hash())
+            decided = Decided(self._history.height + 1, decisions[0].compute_hash())
             for peer in ended.relay.list_downstream_peers():
-                context.send_message(peer, decided)
-        self._talliers.unload_height(context.height)
+                self._outbox.send_message(peer, decided)
+        self._height_states.unload_height(self._history.height)
         history.append_decisions(decisions)
         self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
-        context.detector.clear_suspicions(history.epoch.layout.reachable)
+        self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._attempt = self._start_attempt()
         outcome = decisions[0].outcome
         if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:
-            ended.holder.recover_closed_set(outcome, self._talliers.get_store(ended.epoch.height))
+            ended.holder.recover_closed_set(
+                outcome, self._height_states.get_store(ended.epoch.height)
+            )
         self._catch_up.reset_progress()
-        context.has_progress = True
-        context.schedule_check(context.now)
+        self._outbox.notify_progress()
+        self._clock.schedule_check(self._clock.now)
         early_messages = list(self._early)
         self._early.clear()
         for sender, message in early_messages:
@@ -327,17 +370,28 @@ class Peer:
 
     def _start_attempt(self) -> Attempt | None:
         """Return None for a peer that has not joined yet, or has been removed."""
-        context = self._context
-        context.height = self._history.height
-        if (cell := self._history.epoch.layout.get_cell(context.index)) is None:
-            context.disk.request_sync()
+        height = self._history.height
+        if (cell := self._history.epoch.layout.get_cell(self._identity.index)) is None:
+            self._disk.request_sync()
             return None
-        context.member = self.registry.members[context.index]
         self._meter.handle_new_height()
-        return Attempt(context, cell, self._freshness, self._labels, self._talliers, self._bases)
+        return Attempt(
+            self._environment,
+            self._detector,
+            self._disk,
+            self._random,
+            self._verifier,
+            height,
+            cell,
+            self._freshness,
+            self._labels,
+            self._height_states,
+            self._bases,
+            self._meter.get_measured_uplink,
+        )
 
     def _truncate_tables(self) -> None:
-        disk, history = self._context.disk, self._history
+        disk, history = self._disk, self._history
         disk.truncate_table(Table.VOTE, history.first_retained_round)
         first_retained_height = history.list_heights(history.first_retained_round).start
         disk.truncate_table(Table.FRAGMENT, first_retained_height)

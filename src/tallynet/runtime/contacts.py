@@ -5,7 +5,8 @@ import itertools
 from collections.abc import Sequence
 
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.messages import Ping, encode_messages
+from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.peer import Peer
 from tallynet.runtime.transport import Transport
 

@@ -12,9 +12,9 @@ import msgspec
 from msgspec import Meta, Struct
 
 from tallynet.errors import OperatorError
-from tallynet.protocol.disk import build_initial_batch
+from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.membership.signatures import verify_change
+from tallynet.protocol.records.signatures import verify_change
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
 from tallynet.runtime.documents import encode_document, parse_file, read_document
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file

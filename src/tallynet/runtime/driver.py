@@ -12,15 +12,11 @@ import msgspec
 from msgspec.structs import replace
 
 from tallynet.protocol.interface import Status, WriteBatch
-from tallynet.protocol.messages import (
-    WIRE_VERSION,
-    Message,
-    Pong,
-    decode_messages,
-    encode_frames,
-)
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
+from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.peer import Peer
-from tallynet.protocol.serialization import RemoteProtocolError
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.contacts import ping_contacts
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.handshake import Authenticator, WireError

@@ -7,7 +7,7 @@ journal/slow-proposals.md.
 
 from collections.abc import Callable
 
-from tallynet.protocol.messages import LARGE_FRAME_BYTES
+from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 
 MAX_FRAME_COUNT = 256
 

@@ -11,7 +11,7 @@ from noise.connection import Keypair, NoiseConnection
 from noise.exceptions import NoiseValueError
 
 from tallynet.protocol.genesis import Genesis, Member, Removal
-from tallynet.protocol.membership.signatures import verify_change
+from tallynet.protocol.records.signatures import verify_change
 
 NOISE_PROTOCOL_NAME = b"Noise_IK_25519_ChaChaPoly_SHA256"
 # Magic, wire version, prefix of the genesis digest, probe count, class count. The layout is the

@@ -4,10 +4,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Final
-from tallynet.protocol.disk import WIPED_HEIGHT_KEY
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.serialization import decode_value
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -61,8 +61,8 @@ class FaultBounds:
         if peers == registry.indices:
             return True
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
-        suspect_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
-        margin = min(suspect_count, self._compute_fleet_tolerance(height))
+        restarted_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
+        margin = min(restarted_count, self._compute_fleet_tolerance(height))
         return (
             len(with_disk) >= len(registry.members) // 2 + 1 + margin
             and self._chain.is_sufficient(peers, height)

@@ -5,10 +5,10 @@ from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.decision import Abort, Bootstrap, Decision, Final
 from tallynet.protocol.chain.history import Epoch, History
-from tallynet.protocol.disk import Disk
-from tallynet.protocol.serialization import decode_value
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.records.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError

@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from tallynet.protocol.interface import VoteState
-from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import TIMER_RESOLUTION_SECONDS, Node, Process

@@ -5,8 +5,26 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol import messages
 from tallynet.protocol.interface import Table, WriteBatch
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.cell_log import (
+    CellAdopt,
+    CellAppend,
+    CellClosed,
+    CellReply,
+    CellRequest,
+)
+from tallynet.protocol.messages.dispersal import (
+    Admission,
+    CarryReply,
+    Receipts,
+    StoreFragments,
+    Upload,
+)
+from tallynet.protocol.messages.history import Decided, FreshnessReply, HistoryPage
+from tallynet.protocol.messages.relay import RelayReply, RelayRequest
+from tallynet.protocol.messages.reports import CloseRequest
+from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
@@ -15,14 +33,14 @@ from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
 _MESSAGE_TYPES: list[type] = [
-    *(messages.Admission, messages.CarryReply, messages.CellClosed, messages.CellReply),
-    *(messages.CellAppend, messages.Decided, messages.Directive, messages.HistoryPage),
-    *(messages.Receipts, messages.RelayReply, messages.RelayRequest, messages.RestoreRequest),
-    *(messages.StoreFragments, messages.TaskResult, messages.Upload, messages.FreshnessReply),
-    *(messages.CellRequest, messages.CellAdopt),
+    *(Admission, CarryReply, CellClosed, CellReply),
+    *(CellAppend, Decided, CloseRequest, HistoryPage),
+    *(Receipts, RelayReply, RelayRequest, RestoreRequest),
+    *(StoreFragments, TaskResult, Upload, FreshnessReply),
+    *(CellRequest, CellAdopt),
 ]
 _TRIGGERS: list[type | Table] = [*_MESSAGE_TYPES, *Table]
-_SPLIT_TRIGGERS: list[type] = [messages.Decided, messages.Decided, messages.Admission]
+_SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
 _MAX_SNAPSHOT_COUNT = 6  # for each node
 _MAX_JOIN_COUNT = 4
@@ -104,7 +122,7 @@ class FaultInjector:
         self._simulation.hooks.add_note(f"fault {fault.name} at peer {node.index}")
         self._injectors[fault](node)
 
-    def _handle_send(self, process: Process, _: int, frame: list[messages.Message]) -> None:
+    def _handle_send(self, process: Process, _: int, frame: list[Message]) -> None:
         if self._armed:
             for message in frame:
                 self._fire_trigger(type(message), process.node, self._scenario.max_latency_seconds)
@@ -248,7 +266,7 @@ class FaultInjector:
             simulation.chain.compute_quorum(epoch.height),
         )
         trigger, cell = self._random.choice(_SPLIT_TRIGGERS), epoch.layout.get_cell(node.index)
-        if cell is not None and trigger is not messages.Decided:
+        if cell is not None and trigger is not Decided:
             members, quorum = list(cell.holders), len(cell.holders) // 2 + 1
         acceptors = self._random.sample(members, quorum)
         snapshots = {peer: simulation.nodes[peer].storage.copy_contents() for peer in acceptors}

@@ -5,12 +5,17 @@ from dataclasses import dataclass
 from typing import Any
 
 from tallynet.consensus.messages import NO_BALLOT, Reply
-from tallynet.protocol import messages
-from tallynet.protocol.admission.cell_log import Admissions, VoteId, compute_coverage
-from tallynet.protocol.chain.decision import Decision, Final
 from tallynet.protocol.interface import Table, WriteBatch
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.cell_log import CellReply
+from tallynet.protocol.messages.dispersal import Admission, Receipts
+from tallynet.protocol.messages.relay import RelayReply
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.messages.tallying import ClosedSetReply
+from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, FLEET_LOG
-from tallynet.protocol.serialization import decode_value
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.ledger import Ledger
 from tallynet.simulation.node import Hooks, Process
@@ -33,13 +38,13 @@ class InvariantChecker:
         self._starts: dict[int, _Start] = {}
         self._earlier_heights: dict[int, int] = {}
         self._admissions: dict[int, Admissions] = {}  # by height: those announced as committed
-        self._coverages: dict[tuple[int, int], int] = {}  # by (height, cell): of the closed set
+        self._checksums: dict[tuple[int, int], int] = {}  # by (height, cell): of the closed set
         self._checks: dict[type, Callable[[Process, Any], None]] = {
-            messages.CellReply: self._check_cell_reply,
-            messages.CellReport: self._check_cell_report,
-            messages.ClosedSetReply: self._check_closed_set_reply,
-            messages.Receipts: self._check_receipts,
-            messages.RelayReply: self._check_relay_reply,
+            CellReply: self._check_cell_reply,
+            CellReport: self._check_cell_report,
+            ClosedSetReply: self._check_closed_set_reply,
+            Receipts: self._check_receipts,
+            RelayReply: self._check_relay_reply,
         }
         hooks.on_start.append(self._record_start)
         hooks.on_stop.append(self._record_stop)
@@ -73,7 +78,7 @@ class InvariantChecker:
             raise ViolationError(
                 "durability", f"{subject} has the fragments {fragment_indices} only"
             )
-        if (height, cell.index) in self._coverages:
+        if (height, cell.index) in self._checksums:
             self._check_closed_set(height, cell.index)
 
     def _record_start(self, process: Process) -> None:
@@ -94,26 +99,24 @@ class InvariantChecker:
                     f" the network was at height {start.chain_height} when it started",
                 )
 
-    def _check_messages(
-        self, process: Process, destination: int, frame: list[messages.Message]
-    ) -> None:
+    def _check_messages(self, process: Process, destination: int, frame: list[Message]) -> None:
         for message in frame:
             if (check := self._checks.get(type(message))) is not None:
                 check(process, message)
-            elif isinstance(message, messages.Admission) and message.vote_id is not None:
+            elif isinstance(message, Admission) and message.vote_id is not None:
                 self.check_admission(message.height, destination, message.vote_id)
 
     def _check_batch(self, process: Process, batch: WriteBatch) -> None:
         for (table, height, name), row in batch.rows.items():
             if table is Table.CLOSED_SET:
-                coverage = compute_coverage(decode_value(row, Admissions))
-                self._check_coverage(height, int.from_bytes(name), coverage)
+                checksum = compute_closed_set_checksum(decode_value(row, Admissions))
+                self._check_checksum(height, int.from_bytes(name), checksum)
 
-    def _check_cell_reply(self, process: Process, message: messages.CellReply) -> None:
+    def _check_cell_reply(self, process: Process, message: CellReply) -> None:
         self._check_reply_is_durable(message.height, CELL_LOG, message.reply)
         self._check_acceptor_status(process, message.height, message.reply)
 
-    def _check_relay_reply(self, process: Process, message: messages.RelayReply) -> None:
+    def _check_relay_reply(self, process: Process, message: RelayReply) -> None:
         self._check_reply_is_durable(message.height, FLEET_LOG, message.reply)
         if self._chain.get_epoch(message.height).layout.get_node(process.index) == message.node:
             self._check_acceptor_status(process, message.height, message.reply)
@@ -133,34 +136,34 @@ class InvariantChecker:
             return
         if height <= process.node.storage.lost_height:
             raise ViolationError("acceptor_status", f"peer {peer} is not wiped for height {height}")
-        if peer not in responders.suspect and height <= self._starts[peer].earlier_height:
+        if peer not in responders.restarted and height <= self._starts[peer].earlier_height:
             detail = f"peer {peer} is fresh for height {height}, which an earlier process reached"
             raise ViolationError("acceptor_status", detail)
 
-    def _check_receipts(self, process: Process, message: messages.Receipts) -> None:
+    def _check_receipts(self, process: Process, message: Receipts) -> None:
         fragments = self._ledger.heights[message.height].fragments
         for voter, vote_id, index in message.receipts:
             if (process.index, index) not in fragments[voter, vote_id]:
                 detail = f"peer {process.index} has not fsynced fragment {index} of peer {voter}"
                 raise ViolationError("durability", detail)
 
-    def _check_cell_report(self, process: Process, report: messages.CellReport) -> None:
-        if report.coverage is not None:
-            self._check_coverage(report.height, report.cell_index, report.coverage)
+    def _check_cell_report(self, process: Process, report: CellReport) -> None:
+        if report.closed_set_checksum is not None:
+            self._check_checksum(report.height, report.cell_index, report.closed_set_checksum)
 
-    def _check_closed_set_reply(self, process: Process, reply: messages.ClosedSetReply) -> None:
+    def _check_closed_set_reply(self, process: Process, reply: ClosedSetReply) -> None:
         if reply.closed_set is not None:
-            coverage = compute_coverage(reply.closed_set)
-            self._check_coverage(reply.subject_height, reply.cell_index, coverage)
+            checksum = compute_closed_set_checksum(reply.closed_set)
+            self._check_checksum(reply.subject_height, reply.cell_index, checksum)
 
-    def _check_coverage(self, height: int, cell_index: int, coverage: int) -> None:
+    def _check_checksum(self, height: int, cell_index: int, checksum: int) -> None:
         """Check a closed set that a peer calls committed."""
-        if self._coverages.get((height, cell_index)) == coverage:
+        if self._checksums.get((height, cell_index)) == checksum:
             return
         subject = f"cell {cell_index} at height {height}"
-        if self._coverages.setdefault((height, cell_index), coverage) != coverage:
+        if self._checksums.setdefault((height, cell_index), checksum) != checksum:
             raise ViolationError("one_closed_set", f"{subject} has two closed sets")
-        acceptors = self._ledger.heights[height].close_acceptors[cell_index, coverage]
+        acceptors = self._ledger.heights[height].close_acceptors[cell_index, checksum]
         if 2 * len(acceptors) <= len(
             self._chain.get_epoch(height).layout.cells[cell_index].holders
         ):
@@ -172,8 +175,8 @@ class InvariantChecker:
     def _check_closed_set(self, height: int, cell_index: int) -> None:
         _, closed_set = self._ledger.heights[height].closed_sets[cell_index]
         subject = f"cell {cell_index} at height {height}"
-        coverage = compute_coverage(closed_set)
-        if self._coverages.setdefault((height, cell_index), coverage) != coverage:
+        checksum = compute_closed_set_checksum(closed_set)
+        if self._checksums.setdefault((height, cell_index), checksum) != checksum:
             raise ViolationError("one_closed_set", f"a later ballot of {subject} has another set")
         voters = self._chain.get_epoch(height).layout.cells[cell_index].voters
         for voter, vote_id in self._admissions.get(height, {}).items():
@@ -188,5 +191,5 @@ class InvariantChecker:
             raise ViolationError("quorum", f"only the peers {acceptors} have fsynced {decision}")
         if isinstance(decision.outcome, Final):
             for cell in self._chain.get_epoch(decision.height).layout.cells:
-                coverage = decision.outcome.coverages[cell.index]
-                self._check_coverage(decision.height, cell.index, coverage)
+                checksum = decision.outcome.closed_set_checksums[cell.index]
+                self._check_checksum(decision.height, cell.index, checksum)

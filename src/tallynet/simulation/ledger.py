@@ -5,12 +5,17 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Log
-from tallynet.protocol.admission.cell_log import Admissions, CellEntry, VoteId, compute_coverage
-from tallynet.protocol.chain.decision import Proposal
 from tallynet.protocol.interface import Table, WriteBatch
-from tallynet.protocol.messages import Fragment
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    CellEntry,
+    VoteId,
+    compute_closed_set_checksum,
+)
+from tallynet.protocol.records.decision import Proposal
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG
-from tallynet.protocol.serialization import decode_value
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Hooks, Process
 
@@ -22,7 +27,7 @@ class HeightLedger:
     # By (log name, peer): the highest promised ballot and the highest log version.
     promises: dict[tuple[bytes, int], Ballot] = field(default_factory=dict)
     versions: dict[tuple[bytes, int], tuple[Ballot, int]] = field(default_factory=dict)
-    # The peers that have accepted each decision (by hash), admission and closed set (by coverage).
+    # The peers that have accepted each decision (by hash), admission and closed set (by checksum).
     decision_acceptors: dict[bytes, set[int]] = field(default_factory=lambda: defaultdict(set))
     admission_acceptors: dict[_VoteKey, set[int]] = field(default_factory=lambda: defaultdict(set))
     close_acceptors: dict[tuple[int, int], set[int]] = field(
@@ -72,7 +77,9 @@ class Ledger:
             if entry.is_close:
                 cell = self._chain.get_epoch(height).layout.get_cell(peer)
                 assert cell is not None
-                ledger.close_acceptors[cell.index, compute_coverage(admissions)].add(peer)
+                ledger.close_acceptors[cell.index, compute_closed_set_checksum(admissions)].add(
+                    peer
+                )
                 if log.ballot > ledger.closed_sets.get(cell.index, (NO_BALLOT,))[0]:
                     ledger.closed_sets[cell.index] = (log.ballot, admissions)
                 break

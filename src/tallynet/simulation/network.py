@@ -5,13 +5,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages import (
-    Message,
-    RelayChunk,
-    decode_messages,
-    encode_messages,
-    split_frames,
-)
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.frames import decode_messages, encode_messages, split_frames
+from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.simulation.node import Environment, Node, Process
 from tallynet.simulation.scenario import LinkFaults
 

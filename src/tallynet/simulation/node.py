@@ -6,10 +6,10 @@ from functools import partial
 from math import inf
 from random import Random
 
-from tallynet.protocol.disk import build_initial_batch
+from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import WriteBatch
-from tallynet.protocol.messages import Message
+from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
 from tallynet.simulation.scenario import Scenario
 from tallynet.simulation.scheduler import Clock, Scheduler

@@ -1,7 +1,7 @@
 """The course of one run: faults, then progress with a bare quorum, then recovery of all peers."""
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.decision import Abort
+from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.scenario import DiskModel, Workload

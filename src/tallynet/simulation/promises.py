@@ -4,11 +4,11 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from tallynet.protocol.admission.cell_log import Admissions, VoteId, get_vote_id
-from tallynet.protocol.chain.decision import Abort, Decision, Final
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, RoundRecord, Table, VoteResult, VoteState
-from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.records.cell_log import Admissions, VoteId, get_vote_id
+from tallynet.protocol.records.decision import Abort, Decision, Final
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.invariants import InvariantChecker

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from multiprocessing import get_context
 
-from tallynet.protocol.marks import Mark
+from tallynet.protocol.environment.marks import Mark
 from tallynet.simulation.phases import Phases
 from tallynet.simulation.scenario import Scenario, generate_scenario
 from tallynet.simulation.simulation import Simulation

@@ -7,8 +7,8 @@ from random import Random
 
 from msgspec import structs
 
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.protocol.timing import Timing
 
 # (minimum, maximum) peer count: share of the seeds. The cost of a run grows faster than its size.
 _PEER_COUNT_SHARES = {

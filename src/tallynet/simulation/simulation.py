@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterable
 from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.marks import Mark
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.client import Client
 from tallynet.simulation.invariants import InvariantChecker

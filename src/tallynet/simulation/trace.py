@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from tallynet.protocol.interface import WriteBatch
-from tallynet.protocol.messages import Message
+from tallynet.protocol.messages.base import Message
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
 

@@ -1,1 +1,1 @@
-"""Step 6: each peer appends the decision to its chain, and serves the labels and the record."""
+"""What a peer keeps of each round: decisions, labels and its own vote."""

@@ -4,15 +4,15 @@ import bisect
 from array import array
 from dataclasses import dataclass
 
-from tallynet.protocol.chain.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
-from tallynet.protocol.disk import Disk
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.membership.registry import Registry, build_registry
-from tallynet.protocol.serialization import decode_value, encode_value
-from tallynet.protocol.tallying.task_graph import TaskGraph, build_task_graph
-from tallynet.protocol.topology.layout import Layout, build_layout
-from tallynet.protocol.topology.partition import build_partition
+from tallynet.protocol.placement.layout import Layout, build_layout
+from tallynet.protocol.placement.placement import build_placement
+from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
+from tallynet.protocol.records.registry import Registry, build_registry
+from tallynet.protocol.records.serialization import decode_value, encode_value
 
 
 @dataclass(frozen=True)
@@ -26,7 +26,7 @@ class Epoch:
     registry: Registry
     layout: Layout
     graph: TaskGraph
-    partition_height: int  # the first height with this layout's partition
+    placement_height: int  # the first height with this layout's placement
 
     @property
     def position(self) -> Position:
@@ -42,7 +42,7 @@ class History:
         self._genesis = genesis
         self._disk = disk
         self._aborted_rounds = array("q")  # the round of each abort
-        self._partition_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each partition
+        self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._removal_heights: dict[int, int] = {}  # by removed peer
         self._registry = build_registry(genesis.members)
@@ -90,16 +90,16 @@ class History:
         settings, registry = self._genesis.settings, self._build_registry(height)
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
-            reachable = partitioned = registry.indices
-            partition_height = height
+            reachable = placed = registry.indices
+            placement_height = height
         else:
-            previous, heights = self.get_decision(height - 1), self._partition_heights
+            previous, heights = self.get_decision(height - 1), self._placement_heights
             position, reachable = previous.compute_next_position(), previous.reachable
-            partition_height = heights[bisect.bisect(heights, height) - 1]
-            partitioned = self.get_decision(partition_height - 1).reachable
-        layout = build_layout(settings, build_partition(settings, registry, partitioned), reachable)
+            placement_height = heights[bisect.bisect(heights, height) - 1]
+            placed = self.get_decision(placement_height - 1).reachable
+        layout = build_layout(settings, build_placement(settings, registry, placed), reachable)
         graph = build_task_graph(settings, layout)
-        return Epoch(*position, registry, layout, graph, partition_height)
+        return Epoch(*position, registry, layout, graph, placement_height)
 
     def _compute_last_height(self, round_number: int) -> int:
         """Return the height of the round's last attempt so far. The bootstrap is round 0."""
@@ -116,7 +116,7 @@ class History:
             self._removal_heights[removal.index] = decision.height
         self.height += 1
         if decision.is_rebalance:
-            self._partition_heights.append(self.height)
+            self._placement_heights.append(self.height)
 
     def _build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)

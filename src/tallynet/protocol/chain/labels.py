@@ -3,12 +3,14 @@
 from functools import lru_cache
 
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.context import Context
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.fetch import Fetch, Fetches
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.messages import EncodedLabels, LabelsReply, LabelsRequest
-from tallynet.protocol.recovery.fetch import Fetch, Fetches
-from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.messages.history import EncodedLabels, LabelsReply, LabelsRequest
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
 
@@ -18,8 +20,16 @@ CACHED_VECTOR_COUNT = 3
 
 
 class LabelStore:
-    def __init__(self, context: Context, history: History) -> None:
-        self._context = context
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, disk: Disk, history: History
+    ) -> None:
+        self._environment = environment
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._settings = environment.identity.settings
+        self._detector = detector
+        self._disk = disk
         self._history = history
         self._vectors: dict[int, Vector] = {}  # least recently used first
         self._fetches = Fetches()
@@ -73,10 +83,10 @@ class LabelStore:
     def store_labels(self, round_number: int, encoded: EncodedLabels, vector: Vector) -> None:
         if encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
             encoded = self._encode_keyframe(vector)
-        self._context.disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
+        self._disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
         self._cache_vector(round_number, vector)
         self._fetches.pop(round_number, None)
-        self._context.has_progress = True
+        self._outbox.notify_progress()
 
     def export_labels(self, round_number: int, has_previous: bool) -> EncodedLabels | None:
         """Return the labels in a form that a peer with or without the previous ones can decode."""
@@ -87,8 +97,8 @@ class LabelStore:
 
     def handle_request(self, sender: int, request: LabelsRequest) -> None:
         encoded = self.export_labels(request.round_number, request.has_previous)
-        reply = LabelsReply(self._context.height, request.round_number, encoded)
-        self._context.send_message(sender, reply)
+        reply = LabelsReply(self._history.height, request.round_number, encoded)
+        self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: LabelsReply) -> None:
         round_number, encoded = reply.round_number, reply.labels
@@ -102,33 +112,35 @@ class LabelStore:
             return
         digest = self._history.get_final(round_number)[1].labels_digest
         self.store_labels(round_number, encoded, self.verify_labels(round_number, encoded, digest))
-        self._context.disk.request_sync()
-        self._context.count_mark(Mark.LABELS_FETCHED)
+        self._disk.request_sync()
+        self._outbox.count_mark(Mark.LABELS_FETCHED)
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
 
     def _create_fetch(self, round_number: int) -> Fetch:
-        context = self._context
         return Fetch(
-            context,
-            lambda: self._history.epoch.layout.iterate_sources(context.index, context.now),
-            lambda: LabelsRequest(context.height, round_number, self.has_labels(round_number - 1)),
+            self._environment,
+            self._detector,
+            lambda: self._history.epoch.layout.iterate_sources(self._index, self._clock.now),
+            lambda: LabelsRequest(
+                self._history.height, round_number, self.has_labels(round_number - 1)
+            ),
         )
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:
-        row = self._context.disk.read_row(Key(Table.LABELS, round_number))
+        row = self._disk.read_row(Key(Table.LABELS, round_number))
         return None if row is None else decode_value(row, EncodedLabels)
 
     def _build_codec(self, round_number: int) -> VectorCodec:
         reference = self.read_labels(round_number - 1) if round_number > 1 else None
         assert round_number <= 1 or reference is not None
-        settings = self._context.settings
+        settings = self._settings
         return VectorCodec(settings.probe_count, settings.class_count, reference)
 
     def _decode_labels(self, round_number: int, encoded: EncodedLabels) -> Vector:
         codec = self.get_codec(round_number if encoded.is_delta else 1)
-        return codec.decode_labels(encoded.payload, 0, self._context.settings.probe_count)
+        return codec.decode_labels(encoded.payload, 0, self._settings.probe_count)
 
     def _encode_keyframe(self, vector: Vector) -> EncodedLabels:
         return EncodedLabels(is_delta=False, payload=self.get_codec(1).encode_labels(vector))

@@ -9,17 +9,21 @@ import msgspec
 from tallynet.consensus.acceptor import AcceptorState, apply_request
 from tallynet.consensus.messages import Accept, Reply, Request
 from tallynet.consensus.quorum import Responders
-from tallynet.protocol.chain.decision import Final, Proposal
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.context import Context
-from tallynet.protocol.disk import Disk
+from tallynet.protocol.environment.change_verifier import (
+    ChangeVerifier,
+    list_changes,
+    list_proposed_changes,
+)
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.marks import Mark
-from tallynet.protocol.membership.change_verifier import list_changes, list_proposed_changes
-from tallynet.protocol.messages import EncodedLabels
-from tallynet.protocol.recovery.freshness import Freshness
-from tallynet.protocol.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.messages.history import EncodedLabels
+from tallynet.protocol.records.decision import Final, Proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.replication.freshness import Freshness
 from tallynet.tally.vector import Vector
 
 CELL_LOG = b"cell"
@@ -34,10 +38,16 @@ def read_acceptor_state(disk: Disk, height: int, log_name: bytes) -> AcceptorSta
 
 class DurableAcceptor:
     def __init__(
-        self, context: Context, epoch: Epoch, freshness: Freshness, log_name: bytes
+        self,
+        environment: Environment,
+        disk: Disk,
+        epoch: Epoch,
+        freshness: Freshness,
+        log_name: bytes,
     ) -> None:
-        self.state = read_acceptor_state(context.disk, epoch.height, log_name)
-        self._context = context
+        self._index = environment.identity.index
+        self._disk = disk
+        self.state = read_acceptor_state(disk, epoch.height, log_name)
         self._epoch = epoch
         self._freshness = freshness
         self._key = Key(Table.ACCEPTOR, epoch.height, log_name)
@@ -46,13 +56,13 @@ class DurableAcceptor:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
         status = self._freshness.get_acceptor_status(self._epoch.height)
-        responder = Responders.from_member(self._context.index, status)
+        responder = Responders.from_member(self._index, status)
         state, reply = apply_request(self.state, request, responder)
         if state != self.state:
             self.state = state
-            self._context.disk.write_row(self._key, encode_value(state))
+            self._disk.write_row(self._key, encode_value(state))
         # A repeated request changes nothing, but the first one's write may still be outstanding.
-        self._context.disk.call_after_sync(lambda: send_reply(reply))
+        self._disk.call_after_sync(lambda: send_reply(reply))
 
 
 class _VerifiedEntry(NamedTuple):
@@ -65,23 +75,30 @@ class FleetAcceptor(DurableAcceptor):
     """Accepts only a valid decision, whoever proposes it."""
 
     def __init__(
-        self, context: Context, epoch: Epoch, freshness: Freshness, labels: LabelStore
+        self,
+        environment: Environment,
+        disk: Disk,
+        verifier: ChangeVerifier,
+        epoch: Epoch,
+        freshness: Freshness,
+        labels: LabelStore,
     ) -> None:
-        super().__init__(context, epoch, freshness, FLEET_LOG)
+        self._outbox = environment.outbox
+        self._settings = environment.identity.settings
+        self._verifier = verifier
+        super().__init__(environment, disk, epoch, freshness, FLEET_LOG)
         self._labels = labels
         self._verified: _VerifiedEntry | None = None
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         callback = partial(self._answer_request, request, send_reply)
-        self._context.verifier.call_when_verified(
-            type(request), list_proposed_changes(request), callback
-        )
+        self._verifier.call_when_verified(type(request), list_proposed_changes(request), callback)
 
     def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if isinstance(request, Accept) and not (
             request.start == 0 and len(request.entries) == 1 and self.verify_entry(*request.entries)
         ):
-            self._context.count_mark(Mark.PROPOSAL_REFUSED)
+            self._outbox.count_mark(Mark.PROPOSAL_REFUSED)
             send_reply(Reply(request.ballot))
         else:
             super().handle_request(request, send_reply)
@@ -109,7 +126,7 @@ class FleetAcceptor(DurableAcceptor):
     def _verify_proposal(self, proposal: Proposal) -> Vector | None:
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
         decision.check_position(epoch.position)
-        self._context.verifier.require_signatures(list_changes(decision))
+        self._verifier.require_signatures(list_changes(decision))
         # Otherwise the registry would depend on how many decisions a peer applies at once.
         if not decision.uplinks.keys() <= epoch.registry.members.keys():
             raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
@@ -117,11 +134,11 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a peer joins with an index that is already used")
         if not isinstance(outcome, Final):
             return None
-        if len(outcome.coverages) != len(epoch.layout.cells):
+        if len(outcome.closed_set_checksums) != len(epoch.layout.cells):
             raise RemoteProtocolError("the decision does not name the closed set of every cell")
         if not outcome.participants <= epoch.registry.indices:
             raise RemoteProtocolError("a participant is not registered")
-        if shortfall := epoch.registry.find_shortfall(outcome.participants, self._context.settings):
+        if shortfall := epoch.registry.find_shortfall(outcome.participants, self._settings):
             raise RemoteProtocolError(shortfall)
         encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
         return self._labels.verify_labels(epoch.round_number, encoded, outcome.labels_digest)

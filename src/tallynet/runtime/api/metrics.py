@@ -6,7 +6,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from tallynet.protocol.marks import Mark
+from tallynet.protocol.environment.marks import Mark
 from tallynet.runtime.driver import Driver
 
 

@@ -10,9 +10,9 @@ import msgspec
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
-from tallynet.protocol.membership.signatures import verify_change
 from tallynet.protocol.peer import DEFAULT_TIMING
-from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.records.signatures import verify_change
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,

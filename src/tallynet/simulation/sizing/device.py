@@ -5,13 +5,14 @@ from dataclasses import dataclass, field
 from math import inf
 from typing import Any
 
-from tallynet.protocol.disk import build_initial_batch
+from tallynet.protocol.environment.disk import build_initial_batch
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.interface import Table, VoteState, WriteBatch
-from tallynet.protocol.messages import Message, decode_messages, encode_frames
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.frames import decode_messages, encode_frames
 from tallynet.protocol.peer import Peer
-from tallynet.protocol.submission.voter import Vote
-from tallynet.protocol.timing import Timing
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.node import TIMER_RESOLUTION_SECONDS
 from tallynet.simulation.sizing import cpu
 from tallynet.simulation.sizing.link import Link

@@ -8,7 +8,7 @@ import numpy as np
 
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.interface import Table, WriteBatch
-from tallynet.protocol.submission.voter import Vote
+from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.sizing.checks import check_round
 from tallynet.simulation.sizing.cpu import CpuMeter
@@ -104,11 +104,11 @@ class _Fleet:
     def _apply_churn(self, round_number: int) -> list[Device]:
         """Exchange the sleeping devices, and return the others once they have caught up."""
         if count := int(self._model.peer_count * self._model.churn_percent / 100):
-            sleepers = set(self._random.sample(self._devices, count))
+            offline_devices = set(self._random.sample(self._devices, count))
             for device in self._devices:
-                if device in sleepers and device.transport.is_running:
+                if device in offline_devices and device.transport.is_running:
                     device.transport.stop()
-                elif device not in sleepers and not device.transport.is_running:
+                elif device not in offline_devices and not device.transport.is_running:
                     device.resume()
             self._wait_for_devices(
                 lambda device: device.peer.last_final_round == round_number - 1, "the catch-up"

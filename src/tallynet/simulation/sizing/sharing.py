@@ -6,12 +6,12 @@ from typing import Any
 from unittest import mock
 
 from tallynet.protocol.chain import history, labels
-from tallynet.protocol.deciding.chunked_request import ChunkedRequest
 from tallynet.protocol.genesis import Genesis
-from tallynet.protocol.recovery import restorer
 from tallynet.protocol.replication import acceptors
-from tallynet.protocol.submission import disperser, upload_bases
-from tallynet.protocol.topology import rebalance
+from tallynet.protocol.roles.proposer import rebalance
+from tallynet.protocol.services.dispersal import disperser, upload_bases
+from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
+from tallynet.protocol.services.tallying import reconstruction
 from tallynet.simulation.sizing.cpu import CpuMeter
 from tallynet.tally.codec import VectorCodec
 
@@ -38,8 +38,8 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((VectorCodec,), "encode_labels", _build_vector_key),
     ((VectorCodec,), "decode_slices", lambda codec, slices: (codec, *slices)),
     ((VectorCodec,), "decode_labels", _build_value_key),
-    ((disperser, restorer), "encode_fragments", lambda slices, count: (count, *slices)),
-    ((labels, restorer, upload_bases), "compute_vector_digest", id),
+    ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
+    ((labels, reconstruction, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_value", _build_value_key),
     ((acceptors, labels), "encode_value", _build_value_key),
     ((ChunkedRequest,), "assemble_request", lambda chunks: (chunks.head, *chunks.tail)),
@@ -48,7 +48,7 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
 _CACHED_CALLS: tuple[_Target, ...] = (
     ((Genesis,), "compute_digest", id),
     ((history,), "build_registry", id),
-    ((history,), "build_partition", _build_value_key),
+    ((history,), "build_placement", _build_value_key),
     ((history, rebalance), "build_layout", _build_value_key),
     ((history,), "build_task_graph", _build_value_key),
     ((disperser,), "assign_delegates", _build_value_key),

@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Protocol
 
-from tallynet.protocol.messages import Message
+from tallynet.protocol.messages.base import Message
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits
 from tallynet.simulation.scheduler import Scheduler

@@ -1,0 +1,51 @@
+"""Describes a round to clients."""
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.interface import AbortedAttempt, CohortParticipation, RoundRecord
+from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.records.progress import Progress
+
+
+def build_final_record(history: History, settings: Settings, round_number: int) -> RoundRecord:
+    decision, final = history.get_final(round_number)
+    epoch = history.build_epoch(decision.height)
+    return RoundRecord(
+        round=round_number,
+        state="final",
+        attempt=decision.attempt,
+        aborted_attempts=_list_aborted_attempts(history, round_number),
+        registered_count=len(epoch.registry.members),
+        participants=list(final.participants),
+        labels_digest=final.labels_digest.hex(),
+        tally_digest=final.tally_digest.hex(),
+        tally_part_starts=epoch.graph.tally_part_starts,
+        tally_digest_radix=settings.gather_radix,
+        cohorts={
+            cohort: CohortParticipation(len(indices & final.participants), len(indices))
+            for cohort, indices in epoch.registry.cohorts.items()
+        },
+        height=decision.height,
+        decision_hash=decision.compute_hash().hex(),
+    )
+
+
+def build_current_record(history: History, is_sealed: bool, progress: Progress) -> RoundRecord:
+    epoch = history.epoch
+    return RoundRecord(
+        round=epoch.round_number,
+        state="sealed" if is_sealed else "open",
+        attempt=epoch.attempt,
+        aborted_attempts=_list_aborted_attempts(history, epoch.round_number),
+        registered_count=len(epoch.registry.members),
+        progress=progress,
+    )
+
+
+def _list_aborted_attempts(history: History, round_number: int) -> list[AbortedAttempt]:
+    decisions = map(history.get_decision, history.list_heights(round_number)[:-1])
+    return [
+        AbortedAttempt(decision.attempt, decision.outcome.reason)
+        for decision in decisions
+        if isinstance(decision.outcome, Abort)
+    ]

@@ -1,0 +1,21 @@
+"""This peer's own vote of each retained round, as stored."""
+
+from msgspec import Struct
+
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.serialization import decode_value
+
+
+class SavedVote(Struct, frozen=True, array_like=True):
+    digest: bytes
+    height: int  # whose layout gave the number of slices
+    slices: list[bytes]
+    # Vectors that were saved for this round before this one replaced them.
+    replaced_ids: tuple[VoteId, ...] = ()
+
+
+def read_saved_vote(disk: Disk, round_number: int) -> SavedVote | None:
+    row = disk.read_row(Key(Table.VOTE, round_number))
+    return None if row is None else decode_value(row, SavedVote)

@@ -1,1 +1,0 @@
-"""Step 3: the cells report to the proposer, which closes them."""

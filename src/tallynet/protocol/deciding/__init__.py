@@ -1,1 +1,0 @@
-"""Step 5: the proposer has every registered peer accept one decision."""

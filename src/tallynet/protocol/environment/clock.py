@@ -1,0 +1,51 @@
+"""Time, as components see it.
+
+Components have no timers of their own. Each has a `check_timeouts` method that looks at its state
+and does what is due; the peer calls all of them at the earliest requested time.
+"""
+
+import math
+from typing import Protocol
+
+
+class Clock(Protocol):
+    @property
+    def now(self) -> float:
+        """The time of the event that is being handled, in seconds."""
+
+    def schedule_check(self, time: float) -> None:
+        """Have `check_timeouts` called at `time` or earlier."""
+
+    def schedule_tick(self) -> None:
+        """Have `check_timeouts` called within one tick interval."""
+
+    def check_deadline(self, time: float) -> bool:
+        """Return whether `time` has come. If not, schedule a check for it."""
+
+
+class PeerClock:
+    """The `Clock`, with the methods that only `Peer` calls."""
+
+    def __init__(self, now: float, tick_interval_seconds: float) -> None:
+        self.now = now
+        self.deadline = now
+        self._tick_interval_seconds = tick_interval_seconds
+
+    def advance_time(self, now: float) -> None:
+        self.now = now
+
+    def begin_check(self) -> None:
+        self.deadline = math.inf
+
+    def schedule_check(self, time: float) -> None:
+        if time < self.deadline:
+            self.deadline = time
+
+    def schedule_tick(self) -> None:
+        self.schedule_check(self.now + self._tick_interval_seconds)
+
+    def check_deadline(self, time: float) -> bool:
+        if self.now >= time:
+            return True
+        self.schedule_check(time)
+        return False

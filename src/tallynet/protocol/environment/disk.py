@@ -1,0 +1,70 @@
+"""The peer's view of its disk: writes are visible at once, and durable after a group commit."""
+
+from collections.abc import Callable
+
+from tallynet.protocol.interface import Key, StorageReader, Table, WriteBatch
+from tallynet.protocol.records.serialization import encode_value
+
+# Its value is the last height for which the peer is wiped: 0 if it never lost its disk.
+WIPED_HEIGHT_KEY = Key(Table.IDENTITY, 0)
+
+
+def build_initial_batch() -> WriteBatch:
+    """Return the rows that tell a new peer's disk from a lost one."""
+    return WriteBatch({WIPED_HEIGHT_KEY: encode_value(0)}, {})
+
+
+class Disk:
+    def __init__(self, reader: StorageReader) -> None:
+        self._reader = reader
+        self._next = WriteBatch({}, {})
+        self._next_callbacks: list[Callable[[], None]] = []
+        self._outstanding: WriteBatch | None = None
+        self._outstanding_callbacks: list[Callable[[], None]] = []
+        self._is_sync_requested = False
+
+    def read_row(self, key: Key) -> bytes | None:
+        for batch in (self._next, self._outstanding):
+            if batch is not None and key in batch.rows:
+                return batch.rows[key]
+        return self._reader.read_row(key)
+
+    def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
+        rows = dict(self._reader.read_rows(table, number))
+        for batch in filter(None, (self._outstanding, self._next)):
+            rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
+        return rows
+
+    def write_row(self, key: Key, value: bytes) -> None:
+        """Add the row to the next batch, which is written once something requests a sync."""
+        self._next.rows[key] = value
+
+    def truncate_table(self, table: Table, first_kept_number: int) -> None:
+        self._next.truncations[table] = first_kept_number
+
+    def request_sync(self) -> None:
+        self._is_sync_requested = bool(self._next.rows)
+
+    def call_after_sync(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once every row that has been written so far is fsynced."""
+        if self._next.rows:
+            self._is_sync_requested = True
+            self._next_callbacks.append(callback)
+        elif self._outstanding is not None:
+            self._outstanding_callbacks.append(callback)
+        else:
+            callback()
+
+    def take_batch(self) -> WriteBatch | None:
+        if self._outstanding is not None or not self._is_sync_requested:
+            return None
+        self._outstanding, self._next = self._next, WriteBatch({}, {})
+        self._outstanding_callbacks, self._next_callbacks = self._next_callbacks, []
+        self._is_sync_requested = False
+        return self._outstanding
+
+    def handle_write_done(self) -> None:
+        callbacks, self._outstanding_callbacks = self._outstanding_callbacks, []
+        self._outstanding = None
+        for callback in callbacks:
+            callback()

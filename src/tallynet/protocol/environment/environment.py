@@ -1,0 +1,24 @@
+"""What every component of a peer is given. None of it can be changed by a component."""
+
+from dataclasses import dataclass
+
+from tallynet.protocol.environment.clock import Clock
+from tallynet.protocol.environment.outbox import Outbox
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.genesis import Member, Settings
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    index: int
+    nonce: int  # names this process
+    certificate: Member  # as enrolled; the registry has the last measured uplink
+    settings: Settings
+    timing: Timing
+
+
+@dataclass(frozen=True, slots=True)
+class Environment:
+    identity: Identity
+    clock: Clock
+    outbox: Outbox

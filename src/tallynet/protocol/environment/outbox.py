@@ -1,0 +1,57 @@
+"""What components ask of the driver, collected until `Peer` hands it over."""
+
+from collections import Counter, deque
+from typing import Protocol
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Effects, WriteBatch
+from tallynet.protocol.messages.base import Message
+
+
+class Outbox(Protocol):
+    def send_message(self, peer: int, message: Message) -> None:
+        """`peer` may be this peer, which then handles `message` after the current event."""
+
+    def open_connection(self, peer: int) -> None:
+        """Announce that `peer` will be needed soon."""
+
+    def notify_progress(self) -> None:
+        """Have the waiting client requests polled again."""
+
+    def count_mark(self, mark: Mark) -> None: ...
+
+
+class PeerOutbox:
+    """The `Outbox`, with the methods that only `Peer` calls."""
+
+    def __init__(self, own_index: int) -> None:
+        self.marks: Counter[Mark] = Counter()
+        self._own_index = own_index
+        self._local_messages: deque[Message] = deque()
+        self._messages: list[tuple[int, Message]] = []
+        self._connections: list[int] = []
+        self._has_progress = False
+
+    def send_message(self, peer: int, message: Message) -> None:
+        if peer == self._own_index:
+            self._local_messages.append(message)
+        else:
+            self._messages.append((peer, message))
+
+    def open_connection(self, peer: int) -> None:
+        if peer != self._own_index:
+            self._connections.append(peer)
+
+    def notify_progress(self) -> None:
+        self._has_progress = True
+
+    def count_mark(self, mark: Mark) -> None:
+        self.marks[mark] += 1
+
+    def take_local_message(self) -> Message | None:
+        return self._local_messages.popleft() if self._local_messages else None
+
+    def take_effects(self, batch: WriteBatch | None, deadline: float) -> Effects:
+        effects = Effects(self._messages, self._connections, batch, deadline, self._has_progress)
+        self._messages, self._connections, self._has_progress = [], [], False
+        return effects

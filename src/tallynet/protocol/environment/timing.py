@@ -1,0 +1,195 @@
+"""Timeouts and intervals. They affect speed only, never a result."""
+
+import itertools
+from dataclasses import dataclass
+
+# Every ordering that progress depends on.
+_ASCENDING_SEQUENCES = (
+    # A watch is renewed on each tick, and a peer is pinged before it can be suspected.
+    ("tick_interval", "watch_lease"),
+    ("tick_interval", "ping_interval", "ping_timeout", "return_window"),
+    # A request is repeated before its receiver forgets it, and before a backup acts on it.
+    ("retry_delay", "max_retry_delay", "max_request_gap", "takeover_delay", "demand_lease"),
+    # A batch is flushed before its receipts are missed.
+    ("batch_delay", "max_batch_delay", "receipt_timeout", "first_receipt_timeout"),
+    # A lasting loss is reported again before the last report expires.
+    ("retry_delay", "loss_report_lifetime"),
+    # An abort follows several polls.
+    ("poll_interval", "cell_abort_timeout", "abort_timeout"),
+)
+
+
+@dataclass(frozen=True)
+class Timing:
+    """All values are in seconds. Each has one meaning; the properties follow from the fields."""
+
+    # How often a peer with unfinished work checks its timeouts.
+    tick_interval_seconds: float = 0.5
+    # A peer that something waits for is pinged after this much silence.
+    ping_interval_seconds: float = 2.0
+    # A low-bandwidth link queues up to 2 s, so a shorter timeout would suspect healthy peers.
+    ping_timeout_seconds: float = 4.0
+    # An idle peer compares its height with one neighbor at this interval.
+    gossip_interval_seconds: float = 10.0
+    # The first retransmission of a request. The delay doubles up to `max_retry_delay_seconds`.
+    retry_delay_seconds: float = 2.0
+    max_retry_delay_seconds: float = 8.0
+    # Work that was requested is dropped unless the request is repeated within this time.
+    demand_lease_seconds: float = 20.0
+    # How long a delegate waits for the other votes of its batch.
+    dispersal_delay_seconds: float = 0.6
+    # A holder collects fragments for one fsync, and a cell leader votes for one entry, until none
+    # has arrived for this long, or the first has waited for the maximum.
+    batch_delay_seconds: float = 0.4
+    max_batch_delay_seconds: float = 1.2
+    # After a decision, connections and phase 1 wait until its labels have been delivered.
+    warm_up_delay_seconds: float = 1.0
+    # How long data that is probably in transit is awaited before it is requested.
+    pull_delay_seconds: float = 1.5
+    # How long a cell waits for suspected voters after voting has begun, or after one has returned.
+    close_delay_seconds: float = 2.0
+    # The minimum time between two ballots that only poll the fleet.
+    poll_interval_seconds: float = 1.0
+    # How long a reason to abort must hold while a quorum is reachable.
+    abort_timeout_seconds: float = 6.0
+    # The bootstrap decision waits for absent peers until none has arrived for this long.
+    bootstrap_timeout_seconds: float = 10.0
+    # The limit for a tally that reports no lost vote and still does not finish.
+    tally_timeout_seconds: float = 300.0
+    # The limit for which a cell delays its Close to carry votes over from an aborted attempt.
+    carry_timeout_seconds: float = 60.0
+    # How long a round below its quorum delays a membership change.
+    membership_delay_seconds: float = 60.0
+    # How long a backup is addressed as the leader before it leads beside a reachable predecessor.
+    takeover_delay_seconds: float = 15.0
+    # A peer whose write takes longer falls silent, so that others route around it.
+    write_timeout_seconds: float = 8.0
+    # How often a peer checks its registered uplink rate. With 0 it never does.
+    measurement_interval_seconds: float = 3_600.0
+    # How long a holder must be absent before its fragments of retained rounds are recreated.
+    repair_delay_seconds: float = 600.0
+    # How long a round must be final before a holder fetches the fragments that it has missed.
+    settling_delay_seconds: float = 60.0
+    # Background repair examines one retained round at this interval.
+    repair_interval_seconds: float = 30.0
+
+    def __post_init__(self) -> None:
+        for names in _ASCENDING_SEQUENCES:
+            for lower, higher in itertools.pairwise(f"{name}_seconds" for name in names):
+                if not (value := getattr(self, lower)) < (limit := getattr(self, higher)):
+                    raise ValueError(f"{lower} is {value}; expected below {higher}, {limit}")
+
+    @property
+    def watch_lease_seconds(self) -> float:
+        """A watch that is not renewed ends, which restarts all timeouts after a pause."""
+        return 4 * self.tick_interval_seconds
+
+    @property
+    def predecessor_timeout_seconds(self) -> float:
+        """The ping timeout for a candidate that another peer already suspects."""
+        return self.ping_timeout_seconds / 4
+
+    @property
+    def lookahead_margin_seconds(self) -> float:
+        """Further candidates are pinged this long before a silent one is suspected."""
+        return 0.75 * self.ping_timeout_seconds
+
+    @property
+    def shared_suspicion_lifetime_seconds(self) -> float:
+        """How long another peer's suspicion is adopted."""
+        return self.demand_lease_seconds
+
+    @property
+    def return_window_seconds(self) -> float:
+        """A suspected peer is pinged rarely, so a heal takes this long to show in full."""
+        return 2 * self.ping_timeout_seconds
+
+    @property
+    def max_request_gap_seconds(self) -> float:
+        """A peer that has not repeated a request for this long has withdrawn it."""
+        return 1.5 * self.max_retry_delay_seconds
+
+    @property
+    def admission_retry_delay_seconds(self) -> float:
+        """The first retransmission of an `AdmitRequest`, whose answer follows a whole dispersal."""
+        return 2 * self.retry_delay_seconds
+
+    @property
+    def bulk_retry_delay_seconds(self) -> float:
+        """The first retransmission of fragments or of a task output."""
+        return self.ping_timeout_seconds
+
+    @property
+    def proposal_retry_delay_seconds(self) -> float:
+        """The first retransmission of a proposal, whose labels take seconds to reach a subtree."""
+        return self.max_retry_delay_seconds
+
+    @property
+    def redirection_retry_delay_seconds(self) -> float:
+        """The first retransmission of a request to move fragments to reachable holders."""
+        return self.demand_lease_seconds
+
+    @property
+    def first_receipt_timeout_seconds(self) -> float:
+        """A vote's first receipt follows a whole upload."""
+        return self.ping_timeout_seconds
+
+    @property
+    def receipt_timeout_seconds(self) -> float:
+        """A vote's further receipts follow each other closely."""
+        return self.ping_timeout_seconds / 2
+
+    @property
+    def resubmission_timeout_seconds(self) -> float:
+        """After an abort, a running voter needs a new connection, and sends its vote first."""
+        return 2 * self.ping_timeout_seconds
+
+    @property
+    def transfer_timeout_seconds(self) -> float:
+        """A proposal whose chunks have stopped for this long gives way to a higher ballot."""
+        return self.ping_timeout_seconds
+
+    @property
+    def progress_delay_seconds(self) -> float:
+        """The proposer explains a round to the cells once it has lasted this long."""
+        return 2 * self.retry_delay_seconds
+
+    @property
+    def progress_interval_seconds(self) -> float:
+        """The minimum time between two such explanations."""
+        return self.retry_delay_seconds
+
+    @property
+    def suspicion_sharing_interval_seconds(self) -> float:
+        """The minimum time before new suspicions are passed on to the unfinished tasks."""
+        return self.poll_interval_seconds
+
+    @property
+    def suspicion_withdrawal_interval_seconds(self) -> float:
+        """The same, for suspicions that have been cleared."""
+        return self.ping_timeout_seconds
+
+    @property
+    def minority_report_timeout_seconds(self) -> float:
+        """How long reports that deny a quorum hold up a tally before a poll checks them."""
+        return 2 * self.demand_lease_seconds
+
+    @property
+    def loss_report_lifetime_seconds(self) -> float:
+        """How long a report of a lost vote or closed set is a cause to abort."""
+        return self.abort_timeout_seconds
+
+    @property
+    def cell_abort_timeout_seconds(self) -> float:
+        """The abort timeout for a cell that cannot commit, unless voters are returning."""
+        return self.abort_timeout_seconds / 2
+
+    @property
+    def measurement_timeout_seconds(self) -> float:
+        """How long the uplink meter waits for the replies of a sample."""
+        return self.demand_lease_seconds
+
+    @property
+    def verified_change_lifetime_seconds(self) -> float:
+        """How long verified signatures are cached after their last use."""
+        return self.demand_lease_seconds

@@ -1,1 +1,0 @@
-"""The registered peers, and the signed joins and removals that change them."""

@@ -1,0 +1,38 @@
+"""The replication of a cell's log."""
+
+from tallynet.consensus.messages import Ballot, Natural, Reply, Request
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.base import AttemptMessage
+
+
+class CellRequest(AttemptMessage, tag=20):
+    request: Request
+
+
+class CellAppend(AttemptMessage, tag=34):
+    """An Accept of one entry, without the vote ids: the receiver has them with its fragments."""
+
+    ballot: Ballot
+    start: Natural
+    voters: PeerSet
+    is_close: bool
+    entry_hash: bytes
+
+
+class CellAdopt(AttemptMessage, tag=37):
+    """An Accept of the first `length` entries, which the receiver has from an earlier ballot."""
+
+    ballot: Ballot
+    length: Natural
+    log_hash: bytes
+
+
+class CellReply(AttemptMessage, tag=21):
+    reply: Reply
+
+
+class CellClosed(AttemptMessage, tag=22):
+    """The first `length` entries of `ballot` are committed, and they close the cell."""
+
+    ballot: Ballot
+    length: Natural

@@ -1,0 +1,74 @@
+"""A vote on its way from its voter to the holders of its cell."""
+
+from typing import NamedTuple
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.protocol.messages.base import AttemptMessage
+from tallynet.protocol.records.cell_log import VoteId
+
+FragmentHolders = dict[Natural, PeerIndex]  # the holder for each fragment index
+
+
+class Fragment(NamedTuple):
+    voter: PeerIndex
+    vote_id: VoteId
+    fragment_index: Natural
+    data: bytes
+
+
+class AdmitRequest(AttemptMessage, tag=11):
+    vote_id: VoteId
+    uplink_kbps: Natural = 0
+
+
+class Admission(AttemptMessage, tag=12):
+    """The receiver's committed vote; None if the cell has closed without one."""
+
+    vote_id: VoteId | None
+
+
+class Upload(AttemptMessage, tag=13):
+    """The sender's vote, for the receiver to disperse."""
+
+    vote_id: VoteId
+    slices: list[bytes]
+
+
+class UploadRequest(AttemptMessage, tag=14):
+    pass
+
+
+class DeltaUpload(AttemptMessage, tag=31):
+    """An `Upload` that is coded against the sender's previous one."""
+
+    vote_id: VoteId
+    base_id: VoteId
+    payload: bytes
+
+
+class StoreFragments(AttemptMessage, tag=15):
+    fragments: list[Fragment]
+
+
+class Receipts(AttemptMessage, tag=16):
+    """The (voter, vote id, fragment index) of fragments that the sender has fsynced."""
+
+    receipts: list[tuple[PeerIndex, VoteId, Natural]]
+
+
+class DispersalRequest(AttemptMessage, tag=17):
+    voter: PeerIndex
+    vote_id: VoteId
+    placements: FragmentHolders
+    unreachable: PeerSet
+
+
+class CarryRequest(AttemptMessage, tag=18):
+    voter: PeerIndex
+    unreachable: PeerSet
+
+
+class CarryReply(AttemptMessage, tag=19):
+    voter: PeerIndex
+    vote_id: VoteId | None

@@ -1,0 +1,65 @@
+"""The encoding of messages into frames."""
+
+import functools
+import operator
+from types import GenericAlias
+
+from tallynet.protocol.messages import (
+    cell_log,
+    dispersal,
+    history,
+    links,
+    membership,
+    relay,
+    reports,
+    tallying,
+)
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.links import MeasurementRequest
+from tallynet.protocol.messages.relay import RelayChunk
+from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
+
+WIRE_VERSION = 1
+LARGE_FRAME_BYTES = 3_000
+
+MESSAGE_TYPES = tuple(
+    value
+    for module in (cell_log, dispersal, history, links, membership, relay, reports, tallying)
+    for value in vars(module).values()
+    if isinstance(value, type)
+    and issubclass(value, Message)
+    and value.__module__ == module.__name__
+)
+_decoder = BoundedDecoder(GenericAlias(list, (functools.reduce(operator.or_, MESSAGE_TYPES),)))
+
+
+def encode_messages(messages: list[Message]) -> bytes:
+    return encode_value(messages)
+
+
+def split_frames(messages: list[Message]) -> list[list[Message]]:
+    """Return as few frames as possible, but let no chunk or measurement delay what is before it."""
+    frames: list[list[Message]] = []
+    for message in messages:
+        if not frames or type(message) in (RelayChunk, MeasurementRequest):
+            frames.append([])
+        frames[-1].append(message)
+    return frames
+
+
+def encode_frames(messages: list[Message]) -> list[bytes]:
+    return [data for frame in split_frames(messages) for data in _encode_in_parts(frame)]
+
+
+def _encode_in_parts(messages: list[Message]) -> list[bytes]:
+    """Give each large message its own frame, so that the transport can recognize a repeat."""
+    data, middle = encode_messages(messages), len(messages) // 2
+    if len(data) <= 4 * LARGE_FRAME_BYTES or not middle:
+        return [data]
+    return _encode_in_parts(messages[:middle]) + _encode_in_parts(messages[middle:])
+
+
+def decode_messages(data: bytes) -> list[Message]:
+    """Raise `msgspec.DecodeError` if `data` is not a list of messages."""
+    messages: list[Message] = _decoder.decode(data)
+    return messages

@@ -1,0 +1,54 @@
+"""Decisions and labels for a peer that lacks them, and the proof that it lacks none."""
+
+from msgspec import Struct
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex
+from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.records.decision import Decision
+
+Nonces = dict[PeerIndex, Natural]  # by peer
+
+
+class EncodedLabels(Struct, frozen=True, array_like=True):
+    is_delta: bool  # whether `payload` is coded against the labels of the previous round
+    payload: bytes
+
+
+class Decided(Message, tag=2):
+    """The decision of `height - 1` has this hash."""
+
+    decision_hash: bytes
+
+
+class HistoryRequest(Message, tag=3):
+    start_height: Natural
+    last_final_round: Natural
+
+
+class HistoryPage(Message, tag=4):
+    decisions: list[Decision]
+    # Of the sender's last final round, if the page is the last and the requester lacks them.
+    labels: EncodedLabels | None
+
+
+class LabelsRequest(Message, tag=5):
+    round_number: Natural
+    has_previous: bool
+
+
+class LabelsReply(Message, tag=6):
+    round_number: Natural
+    labels: EncodedLabels | None
+
+
+class FreshnessRequest(AttemptMessage, tag=10):
+    nonce: Natural
+
+
+class FreshnessReply(Message, tag=7):
+    """`undecided_height` was not chosen when the processes with these nonces started."""
+
+    undecided_height: Natural
+    nonces: Nonces
+    is_renewing: bool = False

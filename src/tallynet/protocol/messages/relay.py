@@ -1,0 +1,30 @@
+"""The replication of the fleet's log, over the relay tree."""
+
+from tallynet.consensus.messages import Ballot, Natural, Reply, Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.messages.base import AttemptMessage
+
+
+class RelayRequest(AttemptMessage, tag=28):
+    node: Natural
+    request: Request
+    unreachable: PeerSet
+    tail_count: Natural = 0  # the number of `RelayChunk`s that continue the entry of an Accept
+    entry_hash: bytes = b""
+
+
+class RelayChunk(AttemptMessage, tag=32):
+    node: Natural
+    ballot: Ballot
+    index: Natural
+    data: bytes
+
+
+class RelayReply(AttemptMessage, tag=29):
+    node: Natural
+    is_accept: bool
+    reply: Reply
+    unreachable: PeerSet
+    is_complete: bool  # whether each peer of the subtree has replied or is unreachable
+    lacking_labels: PeerSet = NO_PEERS  # the responders that miss the labels of a final round
+    chunk_count: Natural = 0

@@ -1,0 +1,57 @@
+"""The inputs and outputs of tally tasks."""
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.protocol.messages.base import TallyMessage
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.placement.task_graph import Edge
+from tallynet.protocol.records.cell_log import Admissions, VoteId
+
+
+class ClosedSetRequest(TallyMessage, tag=40):
+    cell_index: Natural
+
+
+class ClosedSetReply(TallyMessage, tag=41):
+    cell_index: Natural
+    closed_set: Admissions | None
+
+
+class TaskRequest(TallyMessage, tag=42):
+    edge: Edge
+    unreachable: PeerSet
+    job_id: Natural  # tells a new read of an old round from a repeat of the last request
+    is_substitute_allowed: bool
+
+
+class TaskResult(TallyMessage, tag=43):
+    edge: Edge
+    voter_count: Natural
+    closed_set_checksum: Natural
+    payload: bytes  # a partial tally, or labels
+    digest: bytes = b""
+
+
+class RestoreRequest(TallyMessage, tag=44):
+    """Asks for one fragment, which the receiver recreates from the whole vote."""
+
+    voter: PeerIndex
+    vote_id: VoteId
+    fragment_index: Natural
+    unreachable: PeerSet
+
+
+class RestoreReply(TallyMessage, tag=45):
+    fragment: Fragment
+
+
+class FragmentsRequest(TallyMessage, tag=46):
+    """Asks for the fragments that the receiver has stored; of any vector if `vote_id` is None."""
+
+    voter: PeerIndex
+    vote_id: VoteId | None
+
+
+class FragmentsReply(TallyMessage, tag=47):
+    voter: PeerIndex
+    fragments: list[Fragment]

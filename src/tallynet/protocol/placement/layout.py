@@ -1,0 +1,278 @@
+"""Who does what in an attempt: a pure function of the placement and the reachable set.
+
+A peer that has become unreachable since the last rebalance swaps positions with a reachable one.
+All other peers keep their cells, tasks and relay nodes, and so their connections.
+
+Every role has an ordered sequence of candidates, and belongs to the first one that is reachable.
+The layout uses link hints and old reachability, so it can be wrong; that costs time only.
+"""
+
+import bisect
+import itertools
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property, lru_cache
+
+import numpy as np
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import QuorumRule
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.placement.placement import (
+    NO_POSITION,
+    Indices,
+    Mask,
+    Placement,
+    count_required_fragments,
+    mix_integers,
+)
+
+HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
+PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
+# High-bandwidth peers that are tried for a lost relay before arbitrary, slower holders.
+# With 4, a loss of 30% of 1,000 peers puts some relay on a slow link in one case of three.
+RELAY_SUBSTITUTE_COUNT = 8
+# A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
+FALLBACK_CANDIDATE_COUNT = 64
+SOURCE_ROTATION_SECONDS = 120
+ROOT_NODE = -1
+
+
+def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
+    return (items[(offset + step) % len(items)] for step in range(len(items)))
+
+
+@dataclass(frozen=True, eq=False)
+class Cell:
+    index: int
+    holders: tuple[int, ...]  # high-bandwidth ones first; holder i stores fragment i of each vote
+    other_voters: tuple[int, ...]
+    slice_count: int  # the holders below this index store data slices, and the others parity
+    high_bandwidth_count: int  # the holders below this index are preferred for extra work
+    leader_count: int  # this many of the last high-bandwidth holders are reserved as leaders
+    voters: PeerSet  # holders included
+    rule: QuorumRule
+
+    @property
+    def required_fragment_count(self) -> int:
+        """The number of distinct durable fragments at which a vote is admitted: 88 of 96."""
+        return count_required_fragments(len(self.holders))
+
+    def iterate_holders(self, offset: int) -> Iterator[int]:
+        """Yield every holder, alternating at first between high-bandwidth ones and the others."""
+        return self._alternate_holders(
+            rotate_items(self.holders[: self.high_bandwidth_count], offset), offset
+        )
+
+    def iterate_leaders(self, height: int) -> Iterator[int]:
+        """Yield every voter: two high-bandwidth holders, then further ones and the others in turn.
+
+        The others do not rotate, since the last of them can be low-bandwidth.
+        """
+        offset = -1 - height // HEIGHTS_PER_ROTATION
+        start = self.high_bandwidth_count - self.leader_count
+        high_bandwidth = itertools.chain(
+            rotate_items(self.holders[start : self.high_bandwidth_count], offset),
+            rotate_items(self.holders[:start], offset),
+        )
+        yield from itertools.islice(high_bandwidth, 1)
+        yield from self._alternate_holders(high_bandwidth, 0)
+        yield from self.other_voters
+
+    def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
+        """Yield the fragment's holder, then the others, from a parity holder, which has no task."""
+        yield self.holders[fragment_index]
+        yield from rotate_items(self.holders, fragment_index + self.slice_count)
+
+    def _alternate_holders(self, high_bandwidth: Iterator[int], offset: int) -> Iterator[int]:
+        others = rotate_items(self.holders[self.high_bandwidth_count :], offset)
+        for pair in itertools.zip_longest(high_bandwidth, others):
+            yield from (peer for peer in pair if peer is not None)
+
+
+class LazyCells:
+    """The cells of a layout. Each is built on its first use, since most peers need only one."""
+
+    def __init__(self, placement: Placement, is_available: Mask) -> None:
+        self._placement = placement
+        self._is_available = is_available
+        self._cells: dict[int, Cell] = {}
+
+    def __len__(self) -> int:
+        return self._placement.cell_count
+
+    def __iter__(self) -> Iterator[Cell]:
+        return (self[index] for index in range(len(self)))
+
+    def __getitem__(self, index: int) -> Cell:
+        if (cell := self._cells.get(index)) is None:
+            index = range(len(self))[index]
+            cell = self._cells.setdefault(index, self._build_cell(index))
+        return cell
+
+    def _build_cell(self, index: int) -> Cell:
+        placement, is_available = self._placement, self._is_available
+        voters = placement.list_voters(index)
+        is_preferred = is_available & placement.is_preferred_holder
+        peers = _swap_unavailable(voters, placement.high_bandwidth_count, is_preferred)
+        # A parity holder has no task, so it can change its index without a new connection.
+        peers = _swap_unavailable(peers, placement.slice_count, is_preferred)
+        peers = peers[np.lexsort((~is_preferred[peers], ~is_available[peers]))]
+        holder_count = max(placement.minimum_holder_count, int(is_available[voters].sum()))
+        holders = tuple(peers[: min(holder_count, placement.cell_holder_count)].tolist())
+        # A cell never counts on a wiped holder, since an abort is always available instead.
+        rule = QuorumRule(PeerSet.from_indices(holders), max(1, len(holders) // 10))
+        others = tuple(itertools.filterfalse(set(holders).__contains__, voters.tolist()))
+        return Cell(
+            index,
+            holders,
+            others,
+            placement.slice_count,
+            placement.high_bandwidth_count,
+            placement.leader_count,
+            rule.members | PeerSet.from_indices(others),
+            rule,
+        )
+
+
+class Layout:
+    def __init__(self, settings: Settings, placement: Placement, reachable: PeerSet) -> None:
+        registry, peer_count = placement.registry, len(placement.ranked)
+        self.placement = placement
+        self.reachable = reachable & registry.indices
+        self.slice_count = placement.slice_count
+        self._is_available = self.reachable.build_mask(placement.index_limit) & placement.is_inbound
+        self.cells = LazyCells(placement, self._is_available)
+
+        self._fanout = placement.relay_fanout
+        self._relay_count = (peer_count - 1) // self._fanout
+        # The first positions are the workers and the inner nodes of the relay tree.
+        self._server_count = max(placement.worker_count, self._relay_count)
+        ranked = _swap_unavailable(placement.ranked, self._server_count, self._is_available)
+        self._nodes = np.full(placement.index_limit, NO_POSITION, np.int32)  # by peer
+        self._nodes[ranked] = np.arange(peer_count)
+        # Unlike an array, a `memoryview` has elements of type `int`.
+        self.ranked: Sequence[int] = ranked.data
+        self._workers = self.ranked[: placement.worker_count]
+        start = min(self._relay_count, 2 * len(self._workers) // 3)
+        stop = max(start + 1, len(self._workers) - PROPOSER_COUNT)
+        self._relay_substitutes = self._workers[start:stop]
+        ring = placement.ring[self._is_available[placement.ring]]
+        self._ring: Sequence[int] = (ring if len(ring) else placement.ring).data
+
+        quorum = registry.compute_quorum(settings)
+        rollback_tolerance = max(1, quorum - peer_count // 2 - 1)
+        self.fleet_rule = QuorumRule(
+            registry.indices, rollback_tolerance, quorum, wipe_tolerance=peer_count // 2
+        )
+
+    def has_enough_replacements(self) -> bool:
+        """Return whether every holder, worker and inner relay node is reachable."""
+        placement, is_available = self.placement, self._is_available
+        counts = np.bincount(placement.cell_indices[is_available], minlength=len(self.cells))
+        return bool(
+            counts.min() >= placement.minimum_holder_count and counts.sum() >= self._server_count
+        )
+
+    def get_cell(self, voter: int) -> Cell | None:
+        if self.get_node(voter) is None:
+            return None
+        return self.cells[self.placement.cell_indices.item(voter)]
+
+    def iterate_workers(self, offset: int) -> Iterator[int]:
+        """Yield peers that accept connections, starting with worker number `offset`.
+
+        Workers are counted from the slowest, since the fastest relay. Arbitrary holders follow
+        early, so that the search stays short when all high-bandwidth peers are lost.
+        """
+        yield self._workers[-1 - offset % len(self._workers)]
+        position = mix_integers(offset)
+        yield self._workers[position % len(self._workers)]
+        yield from self._iterate_fallbacks(position)
+
+    def list_worker_offsets(self, peer: int, start: int, stop: int) -> range:
+        """Return the offsets from `start` to `stop - 1` for which `peer` is the first worker."""
+        node, worker_count = self.get_node(peer), len(self._workers)
+        if node is None or node >= worker_count:
+            return range(0)
+        return range(start + (-1 - node - start) % worker_count, stop, worker_count)
+
+    def iterate_sources(self, peer: int, now: float) -> Iterator[int]:
+        """Yield peers that `peer` can ask for what most peers have. Over time, it yields all."""
+        return self.iterate_workers(peer + int(now // SOURCE_ROTATION_SECONDS))
+
+    def iterate_proposers(self, height: int) -> Iterator[int]:
+        return self.iterate_workers(height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT)
+
+    def iterate_repairers(self, height: int, cell_index: int, fragment_index: int) -> Iterator[int]:
+        """Yield this layout's holders in the order in which they repair a fragment of `height`.
+
+        It is consistent hashing, so the order changes little from one layout to the next.
+        """
+        position = mix_integers(height, cell_index, fragment_index)
+        return rotate_items(self._ring, bisect.bisect(self._ring, position, key=mix_integers))
+
+    def list_repair_cells(self, peer: int, height: int, old: Placement, depth: int) -> list[int]:
+        """Return the cells of `old` where `peer` is among the first `depth` repairers."""
+        ring = np.asarray(self._ring, np.uint64)
+        if peer not in ring:
+            return []
+        cell_indices, fragment_indices = np.indices(
+            (old.cell_count, old.cell_holder_count), np.uint64
+        )
+        positions = mix_integers(np.array([height], np.uint64), cell_indices, fragment_indices)
+        first_repairers = np.searchsorted(mix_integers(ring), positions, side="right")
+        distances = (np.argmax(ring == peer) - first_repairers) % len(ring)
+        return [int(index) for index in np.flatnonzero((distances < depth).any(axis=1))]
+
+    # The relay tree is a heap over `ranked`. Whoever broadcasts acts as `ROOT_NODE`.
+
+    def get_child_nodes(self, node: int) -> range:
+        first_child = self._fanout * (node + 1)
+        return range(first_child, min(first_child + self._fanout, len(self.ranked)))
+
+    def get_node(self, peer: int) -> int | None:
+        node = self._nodes.item(peer) if peer < len(self._nodes) else NO_POSITION
+        return None if node == NO_POSITION else node
+
+    def is_relay(self, peer: int) -> bool:
+        """Return whether `peer` has an inner node."""
+        return (node := self.get_node(peer)) is not None and node < self._relay_count
+
+    def get_parent_node(self, node: int) -> int:
+        return node // self._fanout - 1
+
+    def iterate_node_candidates(self, node: int) -> Iterator[int]:
+        yield self.ranked[node]
+        if node < self._relay_count:
+            substitutes = self._relay_substitutes
+            yield substitutes[-1 - node % len(substitutes)]
+            # Each further choice is a rotation of the relays, so few peers get two more nodes.
+            for step in range(1, RELAY_SUBSTITUTE_COUNT):
+                offset = step * self._relay_count // RELAY_SUBSTITUTE_COUNT
+                yield self.ranked[(node + offset) % self._relay_count]
+            yield from self._iterate_fallbacks(mix_integers(node))
+
+    def _iterate_fallbacks(self, offset: int) -> Iterator[int]:
+        """Yield some reachable holders, then some other peers that accept connections."""
+        yield from itertools.islice(rotate_items(self._ring, offset), FALLBACK_CANDIDATE_COUNT)
+        yield from itertools.islice(rotate_items(self._others, offset), FALLBACK_CANDIDATE_COUNT)
+
+    @cached_property
+    def _others(self) -> list[int]:
+        ring, is_inbound = set(self._ring), self.placement.is_inbound
+        return [peer for peer in self.ranked if is_inbound[peer] and peer not in ring]
+
+
+def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices:
+    """Swap each unavailable one of the first `count` peers with the next available later one."""
+    vacancies = np.flatnonzero(~is_available[peers[:count]])
+    spares = count + np.flatnonzero(is_available[peers[count:]])[: len(vacancies)]
+    vacancies, swapped = vacancies[: len(spares)], peers.copy()
+    swapped[vacancies], swapped[spares] = peers[spares], peers[vacancies]
+    return swapped
+
+
+@lru_cache(maxsize=4)
+def build_layout(settings: Settings, placement: Placement, reachable: PeerSet) -> Layout:
+    return Layout(settings, placement, reachable)

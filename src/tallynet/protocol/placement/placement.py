@@ -1,0 +1,185 @@
+"""The ranking of the peers and their assignment to cells.
+
+A new placement moves most peers of a large fleet to another cell, so they must open new
+connections. It is therefore computed only at a *rebalance*, and the layouts in between replace
+the peers that have become unreachable. See journal/scale.md.
+"""
+
+import math
+from functools import lru_cache
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.genesis import Member, Settings
+from tallynet.protocol.records.registry import Registry, compute_share
+
+DEFAULT_UPLINK_KBPS = 1_000
+# Faster links are all treated alike, since a measurement cannot tell them apart.
+MAX_KBPS = 8_000
+LOW_BANDWIDTH_KBPS = 512  # a slower peer holds nothing while there are enough others
+# With fewer holders, losing 30% of the peers could mean losing half of the holders.
+MINIMUM_HOLDER_PERCENT = 75
+TOLERATED_LOSS_PERCENT = 30  # of the registered peers; a retained tally stays readable
+# A loss hits the cells unevenly. Each survives this many standard deviations above its share.
+LOSS_MARGIN_DEVIATIONS = 5
+SMALL_NETWORK_PEER_COUNT = 16  # up to this size, low-bandwidth peers are holders too
+# With more cells, it is likelier that a mass dropout leaves one without a majority. Above this
+# number of holders, cells are a third larger.
+LARGE_NETWORK_HOLDER_COUNT = 4_000
+HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for extra work
+NO_POSITION = -1
+
+Indices = NDArray[np.int32]
+Mask = NDArray[np.bool_]  # by peer index
+_Integers = TypeVar("_Integers", int, NDArray[np.uint64])
+
+
+def mix_integers(*values: _Integers) -> _Integers:
+    """Return a 64-bit hash that is equal on every platform (the SplitMix64 finalizer)."""
+    state: Any = 0
+    mask = 2**64 - 1
+    for value in values:
+        state = (state + value + 0x9E3779B97F4A7C15) & mask
+        state = ((state ^ state >> 30) * 0xBF58476D1CE4E5B9) & mask
+        state = ((state ^ state >> 27) * 0x94D049BB133111EB) & mask
+        state ^= state >> 31
+    result: _Integers = state
+    return result
+
+
+def get_uplink_kbps(member: Member) -> int:
+    return member.uplink_kbps or DEFAULT_UPLINK_KBPS
+
+
+def has_low_bandwidth(member: Member) -> bool:
+    return get_uplink_kbps(member) < LOW_BANDWIDTH_KBPS
+
+
+def count_required_fragments(holder_count: int) -> int:
+    return holder_count - holder_count // 12
+
+
+class Placement:
+    def __init__(self, settings: Settings, registry: Registry, reachable: PeerSet) -> None:
+        self.registry = registry
+        self.reachable = reachable & registry.indices
+        peers = np.fromiter(registry.members, np.int32)
+        self.index_limit = limit = int(peers.max()) + 1
+        members, is_reachable = registry.members.values(), self.reachable.build_mask(limit)
+        self.is_inbound: Mask = np.zeros(limit, np.bool_)
+        self.is_inbound[peers] = [member.accepts_inbound for member in members]
+        uplink_bits = np.zeros(limit, np.int32)
+        uplink_bits[peers] = [get_uplink_kbps(member).bit_length() for member in members]
+        # Reachable peers come first, then those that accept connections, then the faster ones.
+        ranks = (2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits
+
+        # The hash orders peers of equal rank, and does not depend on the other peers.
+        peers = peers[np.argsort(mix_integers(peers.astype(np.uint64)))]
+        self._by_rank: Indices = peers[np.argsort(ranks[peers].astype(np.int16), kind="stable")]
+        is_fast = self.is_inbound & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
+        candidate_count = _count_holder_candidates(
+            int((is_reachable & self.is_inbound).sum()), int((is_reachable & is_fast).sum())
+        )
+        cell_size = settings.holders_per_cell
+        if candidate_count > LARGE_NETWORK_HOLDER_COUNT:
+            cell_size += cell_size // 3
+        self.cell_count = max(1, (2 * candidate_count // cell_size + 1) // 2)
+        self.cell_holder_count = candidate_count // self.cell_count
+        # A cell may shrink to this size if it has no replacement for an unreachable holder.
+        self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
+        self.slice_count = min(self._count_slices(ranks[self._by_rank]), settings.probe_count)
+
+        self.high_bandwidth_count = compute_share(self.cell_holder_count, HIGH_BANDWIDTH_PERCENT)
+        # The last high-bandwidth holders of a large cell lead in turn, and neither merge nor relay.
+        self.leader_count = self.high_bandwidth_count // 12
+        self.worker_count = self.cell_count * (self.high_bandwidth_count - self.leader_count)
+
+        holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
+        self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
+        strata = _compute_strata(registry, ranks)
+        for group in (holders, others):
+            group = group[np.argsort(strata[group], kind="stable")]
+            self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
+        self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
+        is_holder = np.zeros(limit, np.bool_)
+        is_holder[holders] = True
+        self.is_preferred_holder: Mask = is_holder | is_fast
+        self.ring: Indices = peers[is_holder[peers]]  # the holders in the order of their hashes
+        # The relay tree has no more inner nodes than there are holders.
+        self.relay_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
+
+    def list_voters(self, cell_index: int) -> Indices:
+        """Return the voters of a cell, fastest first."""
+        voters: Indices = self._by_rank[self.cell_indices[self._by_rank] == cell_index]
+        return voters
+
+    def _interleave_cells(self, holders: Indices) -> Indices:
+        """Order `holders` by fragment index, with the leaders last.
+
+        The first peers of this order relay and merge, so every cell gets an equal share of that.
+        """
+        by_cell = holders[np.argsort(self.cell_indices[holders], kind="stable")]
+        by_position = by_cell.reshape(self.cell_count, self.cell_holder_count).T
+        stop = self.high_bandwidth_count
+        start = stop - self.leader_count
+        return np.concatenate(
+            [by_position[:start], by_position[stop:], by_position[start:stop]], axis=None
+        )
+
+    def _count_slices(self, ascending_ranks: NDArray[np.int64]) -> int:
+        """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
+
+        The lost peers may all be holders. If holders are scarce, parity is at most 3 times the
+        vote.
+        """
+        holder_count = self.cell_holder_count
+        voter_count = -(-len(self._by_rank) // self.cell_count)
+        lost_count = voter_count * TOLERATED_LOSS_PERCENT // 100
+        variance = _compute_loss_variance(ascending_ranks, self.cell_count)
+        margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance)
+        required_count = count_required_fragments(self.minimum_holder_count)
+        surviving_count = min(required_count, holder_count - margin) - lost_count
+        return max(1, self.minimum_holder_count // 4, min(holder_count // 2, surviving_count))
+
+
+def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
+    minimum = max(SMALL_NETWORK_PEER_COUNT, compute_share(inbound_count, MINIMUM_HOLDER_PERCENT))
+    return max(1, min(minimum, inbound_count), fast_count)
+
+
+def _compute_loss_variance(ascending_ranks: NDArray[np.int64], cell_count: int) -> int:
+    """Return the variance of one cell's share of a loss of the fastest peers.
+
+    Cells have equal shares of each rank, so only the rank that is lost in part contributes.
+    """
+    lost_count = len(ascending_ranks) * TOLERATED_LOSS_PERCENT // 100
+    positions = np.flatnonzero(ascending_ranks == ascending_ranks[lost_count])
+    size, lost_of_rank = len(positions), lost_count - int(positions[0])
+    return lost_of_rank * (size - lost_of_rank) * (cell_count - 1) // (size * cell_count**2)
+
+
+def _compute_strata(registry: Registry, ranks: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return a key by peer index that orders the peers by rank, and then by cohort."""
+    cohorts = [member.cohort for member in registry.members.values()]
+    numbers = {cohort: number for number, cohort in enumerate(sorted(set(cohorts)))}
+    strata = ranks * len(numbers)
+    strata[list(registry.members)] += [numbers[cohort] for cohort in cohorts]
+    return strata
+
+
+def _assign_cells(ascending_strata: NDArray[np.int64], cell_count: int) -> NDArray[np.int64]:
+    """Give each cell the same number of peers of each rank and cohort, to within one.
+
+    Each cell gets consecutive peers, so in a fleet of few cells, one peer more or less moves few
+    others to another cell.
+    """
+    cell_indices = np.arange(len(ascending_strata)) % cell_count
+    return np.sort(ascending_strata * cell_count + cell_indices) % cell_count
+
+
+@lru_cache(maxsize=4)
+def build_placement(settings: Settings, registry: Registry, reachable: PeerSet) -> Placement:
+    return Placement(settings, registry, reachable)

@@ -1,0 +1,177 @@
+"""The tasks that turn the cells' closed sets into labels.
+
+    COUNT   one task per cell and data slice; counts that slice of the cell's votes
+    MERGE   butterfly levels; each task adds up to `merge_radix` groups of cells over a probe range
+    LABEL   takes the complete tally of a probe range; returns its labels and digest
+    GATHER  concatenates up to `gather_radix` ranges; the last one runs on the proposer
+
+The inputs of a task cover disjoint cells or disjoint probes, and each is a pure function of the
+closed sets. So any peer can run any task, any number of times, and no vote is added twice.
+"""
+
+import bisect
+import enum
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+
+from tallynet.consensus.messages import Natural
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.placement.layout import PROPOSER_COUNT, Layout
+from tallynet.tally.vector import split_range
+
+# A MERGE task receives about this many times the bytes that one task below it produces.
+MERGE_LOAD_FACTOR = 3
+
+
+class TaskKind(enum.Enum):
+    COUNT = enum.auto()
+    MERGE = enum.auto()
+    LABEL = enum.auto()
+    GATHER = enum.auto()
+
+
+class Task(NamedTuple):
+    stage: Natural
+    group: Natural  # of cells
+    part: Natural  # of the probes
+
+
+class Edge(NamedTuple):
+    """Probes `start` to `stop - 1` of the output of `task`."""
+
+    task: Task
+    start: Natural
+    stop: Natural
+
+
+@dataclass(frozen=True)
+class _Stage:
+    kind: TaskKind
+    group_bounds: list[int]  # group g takes groups group_bounds[g:g + 2] of the stage below
+    part_bounds: list[int]  # part p covers probes part_bounds[p:p + 2]
+    first_worker: int = 0
+
+    @property
+    def group_count(self) -> int:
+        return len(self.group_bounds) - 1
+
+    @property
+    def part_count(self) -> int:
+        return len(self.part_bounds) - 1
+
+
+class TaskGraph:
+    def __init__(self, settings: Settings, layout: Layout) -> None:
+        self._layout = layout
+        slice_bounds = split_range(0, settings.probe_count, layout.slice_count)
+        cell_bounds = list(range(len(layout.cells) + 1))
+        self._stages = [_Stage(TaskKind.COUNT, cell_bounds, slice_bounds)]
+        self._worker_count = PROPOSER_COUNT
+        while (below := self._stages[-1]).group_count > 1:
+            group_count = -(-below.group_count // settings.merge_radix)
+            split_count = -(-below.group_count // (group_count * MERGE_LOAD_FACTOR))
+            bounds = [0]
+            for start, stop in itertools.pairwise(below.part_bounds):
+                bounds += split_range(start, stop, min(split_count, stop - start))[1:]
+            self._add_stage(TaskKind.MERGE, split_range(0, below.group_count, group_count), bounds)
+        self._tally_stage = len(self._stages) - 1
+        bounds = self._stages[-1].part_bounds
+        self.tally_part_starts = bounds[:-1]
+        self._stages.append(_Stage(TaskKind.LABEL, [0, 1], bounds))
+        while self._stages[-1].kind is TaskKind.LABEL or len(bounds) > 2:
+            bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
+            self._add_stage(TaskKind.GATHER, [0, 1], bounds)
+        self.root = Task(len(self._stages) - 1, 0, 0)
+
+    def _add_stage(self, kind: TaskKind, group_bounds: list[int], part_bounds: list[int]) -> None:
+        stage = _Stage(kind, group_bounds, part_bounds, self._worker_count)
+        self._stages.append(stage)
+        self._worker_count += stage.group_count * stage.part_count
+
+    def get_kind(self, task: Task) -> TaskKind:
+        return self._stages[task.stage].kind
+
+    def get_range(self, task: Task) -> tuple[int, int]:
+        bounds = self._stages[task.stage].part_bounds
+        return bounds[task.part], bounds[task.part + 1]
+
+    def is_valid_edge(self, edge: Edge) -> bool:
+        task = edge.task
+        if task.stage >= len(self._stages):
+            return False
+        stage = self._stages[task.stage]
+        if task.group >= stage.group_count or task.part >= stage.part_count:
+            return False
+        start, stop = self.get_range(task)
+        if stage.kind in (TaskKind.LABEL, TaskKind.GATHER):  # its digest covers the whole range
+            return (edge.start, edge.stop) == (start, stop)
+        return start <= edge.start < edge.stop <= stop
+
+    def list_inputs(self, task: Task) -> list[Edge]:
+        if self.get_kind(task) is TaskKind.COUNT:
+            return []
+        groups = range(*self._stages[task.stage].group_bounds[task.group : task.group + 2])
+        start, stop = self.get_range(task)
+        return [e for group in groups for e in self._list_edges(task.stage - 1, group, start, stop)]
+
+    def list_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
+        """Return the tasks that need output of `task`, each with the edge that it needs."""
+        if task == self.root:
+            return []
+        group = bisect.bisect(self._stages[task.stage + 1].group_bounds, task.group) - 1
+        edges = self._list_edges(task.stage + 1, group, *self.get_range(task))
+        return [(edge.task, edge._replace(task=task)) for edge in edges]
+
+    def list_tally_edges(self, start: int, stop: int) -> list[Edge]:
+        """Return the edges whose concatenation is the complete tally of the given probes."""
+        return self._list_edges(self._tally_stage, 0, start, stop)
+
+    def _list_edges(self, stage: int, group: int, start: int, stop: int) -> list[Edge]:
+        bounds = self._stages[stage].part_bounds
+        return [
+            Edge(Task(stage, group, part), max(start, bounds[part]), min(stop, bounds[part + 1]))
+            for part in range(bisect.bisect(bounds, start) - 1, bisect.bisect_left(bounds, stop))
+        ]
+
+    def list_consuming_peers(self, peer: int, height: int) -> list[int]:
+        """Return the peers to which `peer` pushes outputs if nothing fails."""
+        return [
+            next(self.iterate_executors(consumer, height))
+            for task in self._list_own_tasks(peer)
+            for consumer, _ in self.list_consumers(task)
+        ]
+
+    def _list_own_tasks(self, peer: int) -> list[Task]:
+        """Return the tasks, other than the root, whose first executor is `peer`."""
+        tasks, cell = [], self._layout.get_cell(peer)
+        if cell is not None and peer in cell.holders[: cell.slice_count]:
+            tasks.append(Task(0, cell.index, cell.holders.index(peer)))
+        for index, stage in enumerate(self._stages[:-1]):
+            if stage.kind is TaskKind.LABEL:
+                tasks += [task._replace(stage=index) for task in tasks if task.stage == index - 1]
+            elif stage.kind is not TaskKind.COUNT:
+                start = stage.first_worker
+                stop = start + stage.group_count * stage.part_count
+                for offset in self._layout.list_worker_offsets(peer, start, stop):
+                    tasks.append(Task(index, *divmod(offset - start, stage.part_count)))
+        return tasks
+
+    def iterate_executors(self, task: Task, height: int) -> Iterator[int]:
+        stage = self._stages[task.stage]
+        if task == self.root:
+            yield from self._layout.iterate_proposers(height)
+        elif stage.kind is TaskKind.LABEL:  # on the peer that has its input
+            yield from self.iterate_executors(task._replace(stage=task.stage - 1), height)
+        else:
+            if stage.kind is TaskKind.COUNT:
+                yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
+            ordinal = task.group * stage.part_count + task.part
+            yield from self._layout.iterate_workers(stage.first_worker + ordinal)
+
+
+@lru_cache(maxsize=4)
+def build_task_graph(settings: Settings, layout: Layout) -> TaskGraph:
+    return TaskGraph(settings, layout)

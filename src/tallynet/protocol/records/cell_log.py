@@ -1,0 +1,80 @@
+"""The entries of a cell's log, and the state that a sequence of them produces."""
+
+import hashlib
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+
+# The first 8 bytes of a vote's digest. It tells apart two vectors of one voter in one attempt.
+VoteId = Annotated[bytes, Meta(min_length=8, max_length=8)]
+Admissions = dict[PeerIndex, VoteId]  # by voter
+
+_CHECKSUM_MODULUS = 2**62
+
+
+class CellEntry(Struct, frozen=True, array_like=True):
+    """Admit the votes of `admissions`; then, if `is_close`, close the cell."""
+
+    admissions: Admissions
+    is_close: bool = False
+
+
+class CellState:
+    def __init__(self, entries: Iterable[bytes] = ()) -> None:
+        self.admissions: Admissions = {}
+        self.is_closed = False
+        for entry in entries:
+            self.apply_entry(entry)
+
+    def apply_entry(self, encoded_entry: bytes) -> Admissions:
+        """Return the new admissions. The first one for a voter wins; none counts after Close."""
+        if self.is_closed:
+            return {}
+        entry = decode_value(encoded_entry, CellEntry)
+        added = {
+            voter: vote_id
+            for voter, vote_id in entry.admissions.items()
+            if voter not in self.admissions
+        }
+        self.admissions.update(added)
+        self.is_closed = entry.is_close
+        return added
+
+
+def check_entries(entries: Iterable[bytes], voters: PeerSet) -> None:
+    """Raise `RemoteProtocolError` unless `entries`, from another peer, admit only `voters`."""
+    for encoded_entry in entries:
+        try:
+            entry = decode_value(encoded_entry, CellEntry)
+        except msgspec.DecodeError as error:
+            raise RemoteProtocolError(f"invalid cell log entry: {error}") from error
+        if not PeerSet.from_indices(entry.admissions) <= voters:
+            raise RemoteProtocolError("a cell log entry admits a voter of another cell")
+
+
+def compute_entry_hash(encoded_entry: bytes) -> bytes:
+    return hashlib.sha256(encoded_entry).digest()[:16]
+
+
+def compute_log_hash(entries: tuple[bytes, ...]) -> bytes:
+    return compute_entry_hash(encode_value(entries))
+
+
+def get_vote_id(vote_digest: bytes) -> VoteId:
+    return vote_digest[:8]
+
+
+def compute_closed_set_checksum(closed_set: Admissions) -> int:
+    """Return a checksum that names `closed_set` in every partial tally that includes it."""
+    digest = hashlib.sha256(encode_value(sorted(closed_set.items()))).digest()
+    return int.from_bytes(digest) % _CHECKSUM_MODULUS
+
+
+def combine_checksums(closed_set_checksums: Iterable[int]) -> int:
+    """Return the sum, which changes if a closed set is missing, repeated or different."""
+    return sum(closed_set_checksums) % _CHECKSUM_MODULUS

@@ -1,0 +1,101 @@
+"""The records of the hash chain. Their encoding is part of the disk and wire formats."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
+
+BOOTSTRAP_HEIGHT = 1
+
+Uplinks = dict[PeerIndex, Natural]  # measured kbit/s by peer, in place of the registered rate
+
+
+class Position(NamedTuple):
+    """The fields of a decision that the previous decision determines."""
+
+    height: int
+    previous_hash: bytes
+    round_number: int
+    attempt: int
+
+
+class Bootstrap(Struct, frozen=True, array_like=True, tag=0):
+    """Opens round 1 with a layout of the peers that have started."""
+
+
+class Final(Struct, frozen=True, array_like=True, tag=1):
+    participants: PeerSet
+    labels_digest: bytes
+    tally_digest: bytes
+    closed_set_checksums: tuple[
+        Natural, ...
+    ]  # by cell: names its closed set; see `cell_log.compute_closed_set_checksum`
+
+
+class Abort(Struct, frozen=True, array_like=True, tag=2):
+    reason: str
+
+
+class Decision(Struct, frozen=True, array_like=True):
+    height: Natural
+    previous_hash: bytes
+    round_number: Natural  # 0 for `Bootstrap`
+    attempt: Natural
+    outcome: Bootstrap | Final | Abort
+    # The remaining fields fix the registry and the layout of the next height.
+    reachable: PeerSet
+    joins: tuple[Member, ...] = ()
+    removals: tuple[Removal, ...] = ()
+    uplinks: Uplinks = {}
+    is_rebalance_requested: bool = False
+
+    @property
+    def changes_registry(self) -> bool:
+        return bool(self.joins or self.removals or self.uplinks)
+
+    @property
+    def is_rebalance(self) -> bool:
+        """Whether the next height has a new placement."""
+        is_final = isinstance(self.outcome, Final)
+        return self.is_rebalance_requested or self.changes_registry or not is_final
+
+    def compute_hash(self) -> bytes:
+        return hashlib.sha256(encode_value(self)).digest()
+
+    def compute_next_position(self) -> Position:
+        if isinstance(self.outcome, Abort):
+            return Position(
+                self.height + 1, self.compute_hash(), self.round_number, self.attempt + 1
+            )
+        return Position(self.height + 1, self.compute_hash(), self.round_number + 1, 1)
+
+    def check_position(self, expected: Position) -> None:
+        actual = Position(self.height, self.previous_hash, self.round_number, self.attempt)
+        is_bootstrap = isinstance(self.outcome, Bootstrap)
+        if actual != expected or is_bootstrap != (self.height == BOOTSTRAP_HEIGHT):
+            raise RemoteProtocolError(f"the decision does not follow height {expected.height - 1}")
+
+
+class Proposal(Struct, frozen=True, array_like=True):
+    """The entry of the fleet's log. Whoever accepts or adopts a `Final` thereby has its labels."""
+
+    decision: Decision
+    labels: bytes = b""  # encoded against the previous final labels
+
+
+def hash_digests(digests: Sequence[bytes]) -> bytes:
+    """Return one inner node of the hash tree whose root is `Final.tally_digest`."""
+    return hashlib.sha256(b"".join(digests)).digest()
+
+
+def compute_tally_digest(part_digests: Sequence[bytes], radix: int) -> bytes:
+    """Hash groups of `radix` consecutive digests, at least once, until one digest remains."""
+    groups = [part_digests[start : start + radix] for start in range(0, len(part_digests), radix)]
+    digests = [hash_digests(group) for group in groups]
+    return digests[0] if len(digests) == 1 else compute_tally_digest(digests, radix)

@@ -1,1 +1,0 @@
-"""Detects failures, and recovers what a peer has missed or lost."""

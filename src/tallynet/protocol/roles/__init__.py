@@ -1,0 +1,1 @@
+"""The roles of a peer. One reaches another only by a message or a return value."""

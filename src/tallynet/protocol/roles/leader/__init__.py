@@ -1,0 +1,1 @@
+"""Admits the votes of one cell to its log."""

@@ -1,0 +1,178 @@
+"""Runs the leader's side of the cell's log: ballots, retransmission and commits."""
+
+import math
+from collections.abc import Callable
+from random import Random
+
+from tallynet.consensus.leader import Leader
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.cell_log import (
+    CellAdopt,
+    CellAppend,
+    CellClosed,
+    CellReply,
+    CellRequest,
+)
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    CellEntry,
+    CellState,
+    check_entries,
+    compute_entry_hash,
+    compute_log_hash,
+)
+from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.replication.ballots import Ballots
+
+
+class CellReplicator:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        height: int,
+        cell: Cell,
+        acceptor: DurableAcceptor,
+        on_commit: Callable[[Admissions], None],
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self.committed = CellState()
+        self.proposed: CellState | None = None  # the state after all entries; None before phase 1
+        self._height = height
+        self._cell = cell
+        self._acceptor = acceptor
+        self._on_commit = on_commit
+        self._leader: Leader | None = None
+        self._ballots = Ballots(environment, random)
+        self._applied_length = 0
+        self._has_adopted_log = False
+        self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
+        self._retries = detector.create_retries()
+        self._progress_time = -math.inf  # of the last broadcast, or the last reply with news
+
+    @property
+    def is_blocked(self) -> bool:
+        leader = self._leader
+        return leader is not None and leader.is_blocked(self._detector.suspected)
+
+    def read_accepted_admissions(self) -> Admissions:
+        """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
+        return CellState(self._acceptor.state.log.entries).admissions
+
+    def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
+        """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
+        leader = self._leader
+        assert leader is not None and self.proposed is not None
+        start, encoded_entry = len(leader.entries), encode_value(entry)
+        self.proposed.apply_entry(encoded_entry)
+        leader.append_entry(encoded_entry)
+        voters = PeerSet.from_indices(entry.admissions)
+        entry_hash = compute_entry_hash(encoded_entry)
+        append = CellAppend(self._height, leader.ballot, start, voters, entry.is_close, entry_hash)
+        self._send_to_holders(append, informed_holders)
+        self._broadcast_request(leader.build_accept(start), skipped=informed_holders)
+
+    def confirm_ballot(self, holders: list[int]) -> None:
+        """Send an empty Accept, which each of `holders` either promises or refuses.
+
+        A holder sends its receipts to the leader of the ballot that it has promised. Without this,
+        a leader that has nothing to append never learns of a higher ballot or a lost promise.
+        """
+        assert self._leader is not None
+        message = CellRequest(self._height, self._leader.build_accept(len(self._leader.entries)))
+        for holder in holders:
+            self._outbox.send_message(holder, message)
+
+    def stop_leading(self) -> None:
+        self._leader, self.proposed = None, None
+
+    def handle_reply(self, sender: int, message: CellReply) -> None:
+        leader, reply = self._leader, message.reply
+        if leader is None or reply.ballot != leader.ballot:
+            return
+        if reply.newer_log is not None:
+            check_entries(reply.newer_log.entries, self._cell.voters)
+        leader.handle_reply(reply)
+        if leader.higher_ballot is not None:
+            self._outbox.count_mark(Mark.CELL_LEADER_PREEMPTED)
+            self._ballots.handle_preemption(leader.higher_ballot)
+            self.stop_leading()
+        else:
+            previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
+            if reply.length > previous_length:
+                self._progress_time = self._clock.now
+            elif self._has_adopted_log and not reply.length:  # the holder's own log differs
+                self._repeat_request(leader, sender)
+            self._check_quorums(leader)
+
+    def check_timeouts(self) -> None:
+        """Lead: start a ballot if there is none, and repeat what holders have not answered."""
+        leader = self._leader
+        if leader is None:
+            if self._clock.check_deadline(self._ballots.start_time):
+                self._start_ballot()
+            return
+        self._check_quorums(leader)
+        # While replies arrive, the other requests may still be queued on the uplink.
+        if self._clock.now >= self._progress_time + self._timing.retry_delay_seconds:
+            for holder in self._cell.holders:
+                self._repeat_request(leader, holder)
+
+    def _repeat_request(self, leader: Leader, holder: int) -> None:
+        length = self._lengths.get(holder)
+        if length == len(leader.entries) or not self._detector.watch_peer(holder):
+            return
+        if self._retries.should_transmit(holder, holder):
+            request: Request = leader.prepare
+            if leader.entries:
+                self._outbox.count_mark(Mark.CELL_LOG_RESENT)
+                request = leader.build_accept(length or 0)
+            self._outbox.send_message(holder, CellRequest(self._height, request))
+
+    def _start_ballot(self) -> None:
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
+        self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
+        self._broadcast_request(self._leader.prepare)
+
+    def _broadcast_request(self, request: Request, skipped: PeerSet = NO_PEERS) -> None:
+        self._send_to_holders(CellRequest(self._height, request), self._cell.rule.members - skipped)
+
+    def _send_to_holders(self, message: Message, holders: PeerSet) -> None:
+        self._progress_time = self._clock.now
+        for holder in self._cell.holders:  # fastest first
+            if holder in holders and self._detector.watch_peer(holder):
+                self._outbox.send_message(holder, message)
+
+    def _check_quorums(self, leader: Leader) -> None:
+        leader.check_quorums(self._detector.suspected)
+        if leader.is_prepared and self.proposed is None:
+            self.proposed, self._has_adopted_log = CellState(leader.entries), bool(leader.entries)
+            if leader.entries:
+                self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
+                log_hash = compute_log_hash(leader.entries)
+                message = CellAdopt(self._height, leader.ballot, len(leader.entries), log_hash)
+                self._send_to_holders(message, self._cell.rule.members)
+        if leader.commit_length <= self._applied_length:
+            return
+        added: Admissions = {}
+        for entry in leader.entries[self._applied_length : leader.commit_length]:
+            added |= self.committed.apply_entry(entry)
+        self._applied_length = leader.commit_length
+        self._ballots.reset_backoff()
+        if self.committed.is_closed:
+            closed = CellClosed(self._height, leader.ballot, leader.commit_length)
+            for holder in self._cell.holders:
+                self._outbox.send_message(holder, closed)
+        self._on_commit(added)

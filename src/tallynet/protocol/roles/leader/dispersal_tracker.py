@@ -1,0 +1,163 @@
+"""The cell leader's view of which fragments of which votes are durable."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import DispersalRequest, FragmentHolders, Receipts
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+
+@dataclass(slots=True)
+class _Receipts:
+    own_bitmap: int = 0  # of the fragments that their own holder has stored
+    # One more fragment for each holder, so that losing a holder loses at most two that count.
+    extra_indices: dict[int, int] = field(default_factory=dict)
+    progress_time: float = 0.0
+    stall_count: int = 0
+
+
+class DispersalTracker:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, height: int, cell: Cell
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        # Only the voter itself, or the peer that the leader asked to carry its vote over, can
+        # announce a vote. Fragments alone admit nothing.
+        self.announced: dict[int, tuple[VoteId, int]] = {}  # voter -> (vote id, announcer)
+        self.durable: Admissions = {}
+        self._height = height
+        self._cell = cell
+        self._fragment_indices = {holder: index for index, holder in enumerate(cell.holders)}
+        self._receipts: dict[tuple[int, VoteId], _Receipts] = defaultdict(_Receipts)
+        self._retries = detector.create_retries()
+        self._unreachable = NO_PEERS
+        self._reachable_bitmap = (1 << len(cell.holders)) - 1
+        self._placements: FragmentHolders = dict(enumerate(cell.holders))
+
+    def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
+        if self.announced.get(voter) != (vote_id, announcer):
+            self.announced[voter] = (vote_id, announcer)
+            self._receipts[voter, vote_id].progress_time = self._clock.now
+        self._check_vote(voter)
+
+    def withdraw_announcements(self, holder: int) -> None:
+        """Forget the carried votes of a restarted `holder`, so that they are requested again."""
+        for voter in [v for v, (_, peer) in self.announced.items() if peer == holder != v]:
+            del self.announced[voter]
+
+    def handle_receipts(self, sender: int, message: Receipts) -> None:
+        own_index, now = self._fragment_indices.get(sender), self._clock.now
+        required_count = self._cell.required_fragment_count
+        if own_index is None:
+            raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
+        for voter, vote_id, index in message.receipts:
+            receipts = self._receipts[voter, vote_id]
+            receipts.progress_time = now
+            if index == own_index:
+                receipts.own_bitmap |= 1 << index
+            elif index < len(self._fragment_indices) and (
+                sender not in receipts.extra_indices or self._placements.get(index) == sender
+            ):
+                receipts.extra_indices[sender] = index
+            if receipts.own_bitmap.bit_count() + len(receipts.extra_indices) >= required_count:
+                self._check_vote(voter)
+
+    def find_holders(self, votes: Admissions) -> PeerSet:
+        """Return the holders that have reported their own fragment of each of `votes`."""
+        bitmap = self._reachable_bitmap
+        for vote in votes.items():
+            bitmap &= self._receipts[vote].own_bitmap
+        return PeerSet.from_indices(
+            h for h, index in self._fragment_indices.items() if bitmap >> index & 1
+        )
+
+    def request_missing_fragments(self, admitted: Admissions) -> set[int]:
+        """Return the holders whose receipts are overdue."""
+        overdue_holders = set[int]()
+        self._update_placements()
+        for voter, (vote_id, announcer) in self.announced.items():
+            if voter in admitted or self._check_vote(voter):
+                continue
+            if not self._detector.watch_peer(announcer):
+                continue
+            receipts = self._receipts[voter, vote_id]
+            timeout = self._timing.first_receipt_timeout_seconds
+            if receipts.own_bitmap:
+                timeout = self._timing.receipt_timeout_seconds
+            is_stalled = self._clock.now > receipts.progress_time + timeout
+            if is_stalled and self._retries.should_transmit(voter, announcer):
+                skipped_bitmap = self._get_durable_bitmap(receipts)
+            elif (
+                self._reachable_bitmap.bit_count() < self._cell.required_fragment_count
+                and not is_stalled
+                and self._retries.should_transmit(
+                    (voter, self._unreachable),
+                    announcer,
+                    self._timing.redirection_retry_delay_seconds,
+                )
+            ):
+                skipped_bitmap = self._get_durable_bitmap(receipts) | self._reachable_bitmap
+            else:
+                continue
+            placements = {i: h for i, h in self._placements.items() if not skipped_bitmap >> i & 1}
+            if is_stalled:
+                receipts.stall_count += 1
+                if receipts.stall_count % 2 == 0:
+                    placements |= self._find_other_holders(receipts, placements)
+            request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
+            self._outbox.send_message(announcer, request)
+            if is_stalled:
+                overdue_holders.update(placements.values())
+        return overdue_holders
+
+    def _find_other_holders(self, receipts: _Receipts, indices: Iterable[int]) -> FragmentHolders:
+        """Move the fragments `indices` to holders that the disperser is known to reach."""
+        reached = receipts.own_bitmap & self._reachable_bitmap
+        holders = [
+            holder
+            for holder, index in reversed(self._fragment_indices.items())
+            if reached >> index & 1 and holder not in receipts.extra_indices
+        ]
+        return dict(zip(indices, holders, strict=False))
+
+    def _check_vote(self, voter: int) -> bool:
+        """Return whether enough distinct fragments are durable on reachable holders."""
+        if voter not in self.durable and voter in self.announced:
+            self._update_placements()
+            vote_id = self.announced[voter][0]
+            bitmap = self._get_durable_bitmap(self._receipts[voter, vote_id])
+            if bitmap.bit_count() >= self._cell.required_fragment_count:
+                self.durable[voter] = vote_id
+        return voter in self.durable
+
+    def _get_durable_bitmap(self, receipts: _Receipts) -> int:
+        bitmap = receipts.own_bitmap & self._reachable_bitmap
+        for holder, index in receipts.extra_indices.items():
+            if holder not in self._unreachable:
+                bitmap |= 1 << index
+        return bitmap
+
+    def _update_placements(self) -> None:
+        """Give each fragment of an unreachable holder to a different reachable holder."""
+        unreachable = self._detector.suspected & self._cell.rule.members
+        if unreachable == self._unreachable:
+            return
+        self._unreachable = unreachable
+        self._placements = {i: h for h, i in self._fragment_indices.items() if h not in unreachable}
+        self._reachable_bitmap = sum(1 << index for index in self._placements)
+        spare_holders = set(self._placements.values())
+        for index in sorted(self._fragment_indices[holder] for holder in unreachable):
+            for holder in self._cell.iterate_fragment_holders(index):
+                if holder in spare_holders:
+                    spare_holders.remove(holder)
+                    self._placements[index] = holder
+                    break

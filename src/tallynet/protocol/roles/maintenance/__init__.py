@@ -1,0 +1,1 @@
+"""Background work: catching up, repair and uplink measurement."""

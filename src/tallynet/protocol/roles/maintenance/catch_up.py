@@ -1,0 +1,175 @@
+"""Notices that other peers have decided more than this one, and fetches their decisions."""
+
+import math
+from collections.abc import Callable
+from random import Random
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.history import HistoryPage, HistoryRequest
+from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.records.decision import Decision, Final
+
+DECISIONS_PER_PAGE = 128
+CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
+SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
+
+
+class CatchUp:
+    """A peer enters a height only with the last final labels, which its votes are coded against.
+
+    So pages are buffered until the last one brings those labels. Older labels are not needed.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        history: History,
+        labels: LabelStore,
+        apply_decisions: Callable[[list[Decision]], None],
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._random = random
+        self._history = history
+        self._labels = labels
+        self._apply_decisions = apply_decisions
+        self._gossip_time = self._clock.now + random.uniform(
+            0, self._timing.gossip_interval_seconds
+        )
+        self._gossip_peer: int | None = None
+        self._was_waiting = False  # since the last gossip
+        self._source: int | None = None
+        self._source_height = 0
+        self._request_time = math.inf
+        self._buffered: list[Decision] = []
+        self._retries = detector.create_retries()
+        # Until when a page may be in transit, by (requester, its session, start height). The
+        # transport drops only equal copies, and a page changes with each decision of its sender.
+        self._page_times: dict[tuple[int, int, int], float] = {}
+
+    def reset_progress(self) -> None:
+        """Forget what referred to the height that the peer has just left."""
+        self._buffered, self._retries = [], self._detector.create_retries()
+        if self._source_height <= self._history.height:
+            self._source, self._request_time = None, math.inf
+
+    def handle_higher_height(self, sender: int, height: int, delay: float) -> None:
+        """Fetch after `delay` seconds, unless the relay tree delivers the decision first."""
+        if self._source is None or self._source in self._detector.suspected:
+            self._source, self._source_height = sender, height
+        self._request_time = min(self._request_time, self._clock.now + delay)
+        self._clock.schedule_check(self._request_time)
+
+    def handle_request(self, sender: int, request: HistoryRequest) -> None:
+        history = self._history
+        self._page_times = {key: t for key, t in self._page_times.items() if self._clock.now < t}
+        key = (sender, self._detector.get_session(sender), request.start_height)
+        if key in self._page_times:
+            return
+        start = max(1, request.start_height)
+        decisions, change_count = self._read_page(start)
+        if decisions:
+            delay = self._timing.max_retry_delay_seconds + change_count * SECONDS_PER_CHANGE
+            self._page_times[key] = self._clock.now + delay
+        labels, is_last = None, start + len(decisions) == history.height
+        if is_last and request.last_final_round < history.last_final_round:
+            has_previous = request.last_final_round == history.last_final_round - 1
+            labels = self._labels.export_labels(history.last_final_round, has_previous)
+        self._outbox.send_message(sender, HistoryPage(self._history.height, decisions, labels))
+
+    def handle_page(self, sender: int, page: HistoryPage) -> None:
+        if not page.decisions and sender == self._source:  # it has lost its disk since
+            self._source, self._request_time = None, math.inf
+        for decision in page.decisions:
+            if decision.height == self._next_height:
+                self._buffer_decision(decision)
+        if not self._buffered or self._next_height != page.height:
+            self._clock.schedule_check(self._clock.now)
+            return
+        for decision in reversed(self._buffered):
+            if isinstance(decision.outcome, Final):
+                if not self._store_labels(decision.round_number, decision.outcome, page):
+                    return
+                break
+        self._outbox.count_mark(Mark.HISTORY_FETCHED)
+        self._apply_decisions(self._buffered)
+
+    def check_timeouts(self, is_waiting: bool) -> None:
+        """`is_waiting`: this peer is not ready, or its vote is not admitted."""
+        self._was_waiting &= is_waiting
+        if self._clock.check_deadline(self._gossip_time):
+            self._send_gossip()
+            self._was_waiting = is_waiting
+        source = self._source
+        if source is None or not self._clock.check_deadline(self._request_time):
+            return
+        if not self._detector.watch_peer(source):
+            self._source, self._request_time, self._buffered = None, math.inf, []
+        elif self._retries.should_transmit(self._next_height, source):
+            last_final_round = self._history.last_final_round
+            request = HistoryRequest(self._history.height, self._next_height, last_final_round)
+            self._outbox.send_message(source, request)
+
+    @property
+    def _next_height(self) -> int:
+        return self._history.height + len(self._buffered)
+
+    def _read_page(self, start_height: int) -> tuple[list[Decision], int]:
+        """Return the decisions, and the number of their joins and removals."""
+        decisions, change_count = list[Decision](), 0
+        for height in range(start_height, self._history.height)[:DECISIONS_PER_PAGE]:
+            decisions.append(decision := self._history.get_decision(height))
+            change_count += len(decision.joins) + len(decision.removals)
+            if change_count >= CHANGES_PER_PAGE:
+                break
+        return decisions, change_count
+
+    def _buffer_decision(self, decision: Decision) -> None:
+        buffered, epoch = self._buffered, self._history.epoch
+        decision.check_position(
+            buffered[-1].compute_next_position() if buffered else epoch.position
+        )
+        self._buffered.append(decision)
+
+    def _store_labels(self, round_number: int, final: Final, page: HistoryPage) -> bool:
+        encoded = page.labels
+        is_next_round = round_number == self._history.last_final_round + 1
+        if encoded is None or (encoded.is_delta and not is_next_round):
+            self._buffered = []  # the page answers a request of an earlier process
+            return False
+        vector = self._labels.verify_labels(round_number, encoded, final.labels_digest)
+        self._labels.store_labels(round_number, encoded, vector)
+        return True
+
+    def _send_gossip(self) -> None:
+        """Ping the parent in the relay tree, or any peer if the last ping got no answer.
+
+        The ping and its answer carry heights, so whichever side is behind finds out. A peer that
+        keeps waiting pings any peer too: its parent may be removed, and so never catch up.
+        """
+        layout = self._history.epoch.layout
+        last_peer, interval = self._gossip_peer, self._timing.gossip_interval_seconds
+        node = layout.get_node(self._index)
+        is_unanswered = last_peer is not None and not self._detector.was_heard_since(
+            last_peer, self._gossip_time - interval
+        )
+        if node is None or is_unanswered or self._was_waiting:
+            peer = self._random.choice(layout.ranked)
+        elif (parent := layout.get_parent_node(node)) == ROOT_NODE:
+            peer = layout.ranked[(node + 1) % len(layout.get_child_nodes(ROOT_NODE))]
+        else:
+            peer = layout.ranked[parent]
+        self._gossip_time = self._clock.now + interval
+        self._clock.schedule_check(self._gossip_time)
+        if peer != self._index:
+            self._gossip_peer = peer
+            self._detector.send_ping(peer)

@@ -1,0 +1,219 @@
+"""Measures this peer's uplink, so that a wrong or missing hint is corrected in a later layout.
+
+A *sample* sends an empty request and a padded one back to back. Their round-trip times differ by
+the time that the padding takes to send. A queue or a busy process can delay either reply, so one
+sample can be wrong in both directions. Delays only add, however. A *measurement* therefore repeats
+samples to one target until three have the minimum of both times, and takes the difference of the
+minima.
+
+A rate that contradicts the registry is reported with the next vote, and the next decision registers
+it. See journal/link-rates.md.
+"""
+
+import math
+from dataclasses import dataclass, field
+from random import Random
+from typing import NamedTuple
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest
+from tallynet.protocol.placement.layout import rotate_items
+from tallynet.protocol.placement.placement import MAX_KBPS
+
+PADDING_BYTES = 8_000  # fits TCP's initial congestion window, so slow start does not limit it
+# The target is the first of this many holders to reply: a slow or busy one would distort samples.
+CANDIDATE_COUNT = 4
+# The delay before each sample. The pauses let a measurement outlast a period of load.
+SAMPLE_DELAYS_SECONDS = (0, 0, 0, 1, 2, 2, 0, 2, 0, 2)
+# A measurement has converged once this many samples are this close to both minima.
+UNDELAYED_SAMPLE_COUNT = 3
+MAX_DELAY_SECONDS = 0.006
+# Delays rarely give a result within this factor of the registered rate, so it needs no repetition.
+CONFIRMATION_FACTOR = 1.15
+# A rate is replaced only if it is off by this factor, so that noise does not change the layout.
+TOLERANCE_FACTOR = 2.0
+# A standing queue makes the replies of every sample arrive together, which looks like a fast link.
+# The padded request's time gives a certain lower bound. A measurement raises the rate to at most
+# this multiple of it, or to the smaller multiple unless it has converged.
+MAX_GAIN_OVER_BOUND = 8.0
+UNCONVERGED_GAIN_OVER_BOUND = 3.0
+# An inconclusive measurement is repeated with exponential backoff, and only at a later height, so
+# that an idle network sends nothing.
+FIRST_RETRY_DELAY_SECONDS = 5.0
+RETRY_BACKOFF_FACTOR = 4
+
+
+class _Sample(NamedTuple):
+    """The round-trip times of both requests."""
+
+    empty_seconds: float
+    padded_seconds: float
+
+
+@dataclass
+class _PendingSample:
+    first_request_id: int
+    send_time: float
+    empty_seconds: float | None = None
+
+
+@dataclass
+class _Measurement:
+    selection_request_id: int
+    target: int | None = None
+    samples: list[_Sample] = field(default_factory=list)
+    pending: _PendingSample | None = None
+
+    @property
+    def minima(self) -> _Sample:
+        return _Sample(
+            min(sample.empty_seconds for sample in self.samples),
+            min(sample.padded_seconds for sample in self.samples),
+        )
+
+    @property
+    def has_repeated_minima(self) -> bool:
+        minima = self.minima
+        undelayed_count = sum(
+            max(empty - minima.empty_seconds, padded - minima.padded_seconds) <= MAX_DELAY_SECONDS
+            for empty, padded in self.samples
+        )
+        return undelayed_count >= UNDELAYED_SAMPLE_COUNT
+
+
+class UplinkMeter:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, random: Random, history: History
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._random = random
+        self._history = history
+        # When the next requests are sent. The first ones precede the handshakes of the warm-up.
+        self._step_time = self._clock.now if self._timing.measurement_interval_seconds else math.inf
+        self._measurement: _Measurement | None = None
+        self._estimated_kbps = 0.0  # 0: unknown
+        self._measured_kbps = 0
+        self._registered_kbps = min(environment.identity.certificate.uplink_kbps, MAX_KBPS)
+        self._retry_time = math.inf
+        self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
+
+    def handle_request(self, sender: int, request: MeasurementRequest) -> None:
+        self._outbox.send_message(
+            sender, MeasurementReply(self._history.height, request.request_id)
+        )
+
+    def handle_reply(self, sender: int, reply: MeasurementReply) -> None:
+        if (measurement := self._measurement) is None:
+            return
+        if measurement.target is None and reply.request_id == measurement.selection_request_id:
+            measurement.target = sender
+            self._schedule_step(SAMPLE_DELAYS_SECONDS[0])
+        elif sender == measurement.target and (pending := measurement.pending) is not None:
+            seconds = self._clock.now - pending.send_time
+            offset = reply.request_id - pending.first_request_id
+            if offset == 0:
+                pending.empty_seconds = seconds
+            elif offset == 1 and pending.empty_seconds is not None:
+                measurement.pending = None
+                measurement.samples.append(_Sample(pending.empty_seconds, seconds))
+                self._evaluate_samples(measurement)
+
+    def check_timeouts(self, is_link_busy: bool) -> None:
+        """Take the step that is due. What is sent after a sample cannot disturb it much."""
+        if not self._clock.check_deadline(self._step_time) or is_link_busy:
+            return
+        measurement = self._measurement
+        if measurement is None or measurement.target is None or measurement.pending is not None:
+            self._measurement, self._retry_time = self._start_measurement(), math.inf
+        else:
+            measurement.pending = self._start_sample(measurement.target)
+        self._schedule_step(self._timing.measurement_timeout_seconds)
+
+    def get_measured_uplink(self) -> int:
+        """Return the rate in kbit/s if the registry disagrees with it, and otherwise 0."""
+        return self._measured_kbps
+
+    def handle_new_height(self) -> None:
+        member = self._history.epoch.registry.members[self._index]
+        self._registered_kbps = min(member.uplink_kbps, MAX_KBPS)
+        self._step_time = min(self._step_time, self._retry_time)
+        self._update_report()
+
+    def _update_report(self) -> None:
+        kbps = math.ceil(self._estimated_kbps)
+        is_registered = _is_within_factor(kbps, self._registered_kbps, TOLERANCE_FACTOR)
+        self._measured_kbps = 0 if is_registered else kbps
+
+    def _start_measurement(self) -> _Measurement:
+        request_id = self._random.getrandbits(16)
+        cell = self._history.epoch.layout.get_cell(self._index)
+        assert cell is not None
+        holders = dict.fromkeys(
+            (*rotate_items(cell.holders[: cell.high_bandwidth_count], request_id), *cell.holders)
+        )
+        peers = [p for p in holders if p != self._index and p not in self._detector.suspected]
+        for peer in peers[:CANDIDATE_COUNT]:
+            self._outbox.send_message(
+                peer, MeasurementRequest(self._history.height, request_id, b"")
+            )
+        return _Measurement(request_id)
+
+    def _start_sample(self, target: int) -> _PendingSample:
+        first_request_id = self._random.getrandbits(16)
+        for request_id, padding in enumerate((b"", bytes(PADDING_BYTES)), first_request_id):
+            self._outbox.send_message(
+                target, MeasurementRequest(self._history.height, request_id, padding)
+            )
+        return _PendingSample(first_request_id, self._clock.now)
+
+    def _evaluate_samples(self, measurement: _Measurement) -> None:
+        minima, sample_count = measurement.minima, len(measurement.samples)
+        kbps = _compute_kbps(minima.padded_seconds - minima.empty_seconds)
+        lower_bound, registered_kbps = _compute_kbps(minima.padded_seconds), self._registered_kbps
+        is_match = _is_within_factor(kbps, registered_kbps, CONFIRMATION_FACTOR)
+        is_plausible = kbps <= lower_bound * MAX_GAIN_OVER_BOUND
+        has_converged = (is_match and is_plausible) or measurement.has_repeated_minima
+        gain = MAX_GAIN_OVER_BOUND if has_converged else UNCONVERGED_GAIN_OVER_BOUND
+        estimated_kbps = min(kbps, max(lower_bound * gain, registered_kbps))
+        if has_converged or sample_count == len(SAMPLE_DELAYS_SECONDS):
+            self._estimated_kbps = estimated_kbps
+            self._end_measurement(is_conclusive=has_converged and is_plausible)
+        else:
+            if not registered_kbps:  # a low estimate gives a better layout than no rate
+                self._estimated_kbps = max(self._estimated_kbps, estimated_kbps)
+                self._update_report()
+            self._schedule_step(SAMPLE_DELAYS_SECONDS[sample_count])
+
+    def _end_measurement(self, is_conclusive: bool) -> None:
+        self._measurement = None
+        interval = self._timing.measurement_interval_seconds
+        self._update_report()
+        if self._measured_kbps:
+            self._outbox.count_mark(Mark.UPLINK_CORRECTED)
+        if is_conclusive:
+            self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
+        else:
+            delay = min(interval, self._retry_delay_seconds)
+            self._retry_time = self._clock.now + delay
+            self._retry_delay_seconds = delay * RETRY_BACKOFF_FACTOR
+        self._schedule_step(interval)
+
+    def _schedule_step(self, delay: float) -> None:
+        self._step_time = self._clock.now + delay
+        self._clock.schedule_check(self._step_time)
+
+
+def _compute_kbps(padding_seconds: float) -> float:
+    kilobits = PADDING_BYTES * 8 / 1000
+    return kilobits / max(padding_seconds, kilobits / MAX_KBPS)
+
+
+def _is_within_factor(first: float, second: float, factor: float) -> bool:
+    return first <= second * factor and second <= first * factor

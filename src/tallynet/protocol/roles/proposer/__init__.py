@@ -1,0 +1,1 @@
+"""Closes the cells, and has the fleet accept one decision."""

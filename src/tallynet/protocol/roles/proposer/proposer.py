@@ -1,0 +1,299 @@
+"""The proposer ends an attempt with one decision, and confirms the freshness of new processes.
+
+Its ballots have a second use as *polls*: a completed phase 1 proves that the height is undecided,
+and shows which peers are reachable.
+"""
+
+import math
+from collections import defaultdict
+from random import Random
+
+from tallynet.consensus.leader import Leader
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.history import Decided, FreshnessReply, Nonces
+from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.relay import RelayReply
+from tallynet.protocol.messages.reports import CellReport, ProposerBlocked, Route
+from tallynet.protocol.records.decision import (
+    BOOTSTRAP_HEIGHT,
+    Abort,
+    Bootstrap,
+    Decision,
+    Final,
+    Proposal,
+)
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.replication.acceptors import FleetAcceptor
+from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
+from tallynet.protocol.replication.role_requests import RoleRequests
+from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
+from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.services.membership.agent import PendingChanges
+from tallynet.protocol.services.routing.relay import Relay
+from tallynet.protocol.services.routing.router import Router, send_routed_reply
+from tallynet.protocol.services.tallying.height_states import HeightState
+
+# An attempt is renewed if this share of the fleet is wiped, and so counts for no majority.
+RENEWAL_WIPED_PERCENT = 20
+# While the number of reachable peers grows by this share, a blocked attempt may yet recover.
+RECOVERY_GROWTH_PERCENT = 2
+
+
+class Proposer:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        height_state: HeightState,
+        acceptor: FleetAcceptor,
+        relay: Relay,
+        router: Router,
+    ) -> None:
+        self._environment = environment
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self.supervisor = Supervisor(environment, detector, height_state, router)
+        self._epoch = height_state.epoch
+        self._acceptor = acceptor
+        self._relay = relay
+        self._changes = PendingChanges(environment, height_state.epoch.registry)
+        self._requests = RoleRequests(environment, detector)
+        self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
+        self._leader: Leader | None = None
+        self._ballots = Ballots(environment, random)
+        self._request_time = -math.inf  # of the last broadcast
+        self._is_poll_complete = False
+        self._is_blocked = False
+        self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
+        # Processes by (peer, nonce), each with the route to the cell leader that reported it.
+        self._unpolled: dict[tuple[int, int], Route] = {}
+        self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
+        self._confirmed: Nonces = {}
+        # Since when polls have found a quorum, of about this size, while there was cause to end
+        # the attempt without a result.
+        self._stable_time = math.inf
+        self._stable_count = 0
+
+    @property
+    def _is_renewing(self) -> bool:
+        return 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * len(self._epoch.registry.members)
+
+    def warm_up(self) -> None:
+        """Run phase 1 before the first vote arrives."""
+        first = next(self._epoch.layout.iterate_proposers(self._epoch.height))
+        if first == self._index and self._leader is None:
+            self._start_ballot()
+
+    def handle_report(self, route: Route, report: CellReport) -> None:
+        self.supervisor.handle_report(route, report)
+        known = {p: n for p, n in report.nonces.items() if self._confirmed.get(p) == n}
+        self._send_freshness_reply(route, known)
+        for process in report.nonces.items():
+            if process[0] not in known and process not in self._polled:
+                self._unpolled[process] = route
+        if not report.is_answer:
+            self._take_role()
+            if self._is_blocked:
+                send_routed_reply(
+                    self._environment, route, ProposerBlocked(self._epoch.height, self._index)
+                )
+        if report.is_voting and not report.is_waiting:
+            self._clock.schedule_check(self._clock.now)
+
+    def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
+        self._changes.add_changes(request.joins, request.removals)
+        self._take_role()
+
+    def check_timeouts(self) -> None:
+        is_bootstrapping = self._epoch.height == BOOTSTRAP_HEIGHT and bool(self._confirmed)
+        has_freshness_requests = self._unpolled or self._polled or self._is_renewing
+        if not (
+            self.supervisor.is_voting or has_freshness_requests or is_bootstrapping or self._changes
+        ):
+            return
+        self._clock.schedule_tick()
+        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
+        if not self._requests.should_lead(candidates):
+            # The cell leaders repeat their reports to the peer that does lead.
+            self._leader, self._unpolled, self._polled = None, {}, {}
+            return
+        self.supervisor.check_timeouts()
+        leader = self._leader
+        if leader is not None and leader.is_prepared and not leader.entries:
+            self._propose_decision(leader)
+        if self._needs_ballot() and self._clock.check_deadline(self._ballots.start_time):
+            self._start_ballot()
+
+    def _take_role(self) -> None:
+        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
+        self._requests.add_request(candidates)
+        self._clock.schedule_tick()
+
+    def _needs_ballot(self) -> bool:
+        if self._leader is None:
+            return True
+        is_due = bool(self._unpolled) or self._stable_time < math.inf
+        # A removal that the last poll refused may be acceptable by now.
+        poll_age = self._clock.now - self._ballots.start_time
+        if poll_age >= self._timing.max_retry_delay_seconds:
+            is_due |= bool(self._changes) or self.supervisor.needs_poll
+        return self._is_poll_complete and not self._leader.entries and is_due
+
+    def _start_ballot(self) -> None:
+        state = self._acceptor.state
+        ballot = self._ballots.create_ballot(state.promised)
+        self._leader = Leader(ballot, self._epoch.layout.fleet_rule, state.log)
+        self._polled, self._unpolled = self._polled | self._unpolled, {}
+        self._is_poll_complete = False
+        self._broadcast_request(self._leader.prepare)
+
+    def _broadcast_request(self, request: Request) -> None:
+        self._request_time = self._clock.now
+        # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
+        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
+        self._relay.start_broadcast(request, suspicions, self._handle_reply)
+
+    def _handle_reply(self, message: RelayReply) -> None:
+        leader = self._leader
+        if leader is None or message.reply.ballot != leader.ballot:
+            return
+        if message.is_accept != bool(leader.entries):
+            return
+        if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
+            raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
+        was_prepared = leader.is_prepared
+        self._lacking_labels = message.lacking_labels
+        leader.handle_reply(message.reply)
+        leader.check_quorums(message.unreachable)
+        self._is_blocked &= not leader.is_prepared
+        if leader.commit_length:
+            self._announce_decision(leader.entries[0])
+        elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
+            self._outbox.count_mark(Mark.PROPOSER_PREEMPTED)
+            self._ballots.handle_preemption(leader.higher_ballot)
+            self._abandon_ballot()
+        elif message.is_complete and (message.is_accept or not leader.is_prepared):
+            self._stable_time, self._is_blocked = math.inf, True
+            self.supervisor.record_poll(has_quorum=False)
+            self._ballots.delay_ballot()
+            self._abandon_ballot()
+        elif leader.is_prepared and not was_prepared and leader.entries:
+            self._outbox.count_mark(Mark.DECISION_ADOPTED)
+            self._broadcast_request(leader.build_accept(0))
+        elif leader.is_prepared and not leader.entries:
+            self.supervisor.record_poll(has_quorum=True)
+            self._wiped |= leader.promised.wiped
+            self._is_poll_complete = message.is_complete
+            self._confirm_processes(leader.promised.members)
+            self._clock.schedule_check(self._clock.now)
+
+    def _is_accept_in_progress(self, reply: RelayReply) -> bool:
+        """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
+        is_recent = self._clock.now < self._request_time + MAX_BACKOFF_SECONDS
+        return reply.is_accept and not reply.is_complete and is_recent
+
+    def _abandon_ballot(self) -> None:
+        self._leader = None
+        self._clock.schedule_tick()
+
+    def _confirm_processes(self, promised: PeerSet) -> None:
+        """A process is confirmed with its own promise, which tells whether it is wiped."""
+        nonces_by_route: dict[Route, Nonces] = defaultdict(dict)
+        for peer, nonce in list(self._polled):
+            if self._is_poll_complete or peer in promised:
+                route = self._polled.pop((peer, nonce))
+                nonces_by_route[route][peer] = self._confirmed[peer] = nonce
+        for route, nonces in nonces_by_route.items():
+            self._send_freshness_reply(route, nonces)
+
+    def _send_freshness_reply(self, route: Route, nonces: Nonces) -> None:
+        if nonces:
+            height = self._epoch.height
+            reply = FreshnessReply(height, height, nonces, self._is_renewing)
+            send_routed_reply(self._environment, route, reply)
+
+    def _propose_decision(self, leader: Leader) -> None:
+        epoch, labels = self._epoch, b""
+        outcome: Bootstrap | Final | Abort | None = None
+        reachable = leader.promised.members
+        if (result := self.supervisor.build_final()) is not None:
+            outcome, labels = result
+            # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
+            # reports that leave less are wrong, and would give the next layout too few holders.
+            if self.supervisor.is_quorum_reachable:
+                reachable = self.supervisor.reachable
+        elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
+            outcome = self._build_bootstrap(reachable)
+        elif self._is_poll_complete:
+            outcome = self._build_abort(leader)
+        if outcome is None:
+            return
+        reachable |= PeerSet.from_indices([self._index])  # it accepts connections
+        joins, removals = self._changes.select_changes(
+            reachable, leader.promised, self._lacking_labels
+        )
+        reachable |= PeerSet.from_indices(member.index for member in joins)
+        decision = Decision(*epoch.position, outcome, reachable, joins, removals)
+        decision = plan_rebalance(self._settings, epoch, decision, self.supervisor.uplinks)
+        leader.append_entry(encode_value(Proposal(decision, labels)))
+        self._broadcast_request(leader.build_accept(0))
+
+    def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
+        # A process that is confirmed before this decision is fresh for round 1.
+        is_complete = (
+            reachable == self._epoch.registry.indices == PeerSet.from_indices(self._confirmed)
+        )
+        if is_complete or self._is_stable(reachable, self._timing.bootstrap_timeout_seconds):
+            return Bootstrap()
+        return None
+
+    def _build_abort(self, leader: Leader) -> Abort | None:
+        cause = self.supervisor.find_abort_cause() or self._find_cause_to_renew(leader)
+        if cause is None:
+            self._stable_time = math.inf
+            return None
+        timeout = self._timing.abort_timeout_seconds
+        # A cell's report lags behind a heal, but then some leader reports returned voters.
+        if cause[0] is Mark.ABORTED_FOR_CELL and not self.supervisor.returned_count:
+            timeout = self._timing.cell_abort_timeout_seconds
+        if self._is_stable(leader.promised.members, timeout):
+            self._outbox.count_mark(cause[0])
+            return Abort(cause[1])
+        return None
+
+    def _find_cause_to_renew(self, leader: Leader) -> tuple[Mark, str] | None:
+        """Return why an attempt that is waiting for votes should be replaced by a new one."""
+        if self._is_renewing and not self.supervisor.is_closing:
+            return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {len(self._wiped)}"
+        if self.supervisor.has_quorum:
+            return None
+        delay = self._timing.membership_delay_seconds if self.supervisor.admitted != NO_PEERS else 0
+        if self._clock.now >= self._changes.start_time + delay and any(
+            self._changes.select_changes(
+                leader.promised.members, leader.promised, self._lacking_labels
+            )
+        ):
+            return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
+        return None
+
+    def _is_stable(self, reachable: PeerSet, timeout: float) -> bool:
+        """Return whether polls have found about this many peers for `timeout` seconds."""
+        now = self._clock.now
+        has_grown = 100 * len(reachable) > (100 + RECOVERY_GROWTH_PERCENT) * self._stable_count
+        if self._stable_time == math.inf or has_grown:
+            self._stable_time, self._stable_count = now, len(reachable)
+        return now >= self._stable_time + timeout
+
+    def _announce_decision(self, entry: bytes) -> None:
+        self._leader = None
+        self._acceptor.verify_entry(entry)
+        decision_hash = decode_value(entry, Proposal).decision.compute_hash()
+        self._outbox.send_message(self._index, Decided(self._epoch.height + 1, decision_hash))

@@ -1,0 +1,34 @@
+"""When the proposer asks for a new placement. The decision records the answer."""
+
+from msgspec.structs import replace
+
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.placement.layout import build_layout
+from tallynet.protocol.records.decision import Decision, Uplinks
+
+# The share of the peers that may have left, returned or corrected their uplink rate.
+MAX_DRIFT_PERCENT = 5
+# Corrected uplink rates wait until the placement is one height old for each this many peers. In a
+# large fleet, some rate changes in every round.
+PEERS_PER_CORRECTION_DELAY = 2_500
+
+
+def plan_rebalance(
+    settings: Settings, epoch: Epoch, decision: Decision, uplinks: Uplinks
+) -> Decision:
+    """Return `decision` with a rebalance and the corrected `uplinks`, if a rebalance is due.
+
+    Otherwise the corrections are dropped. Voters repeat them until the registry has them.
+    """
+    placement, reachable = epoch.layout.placement, decision.reachable
+    peer_count, age = len(placement.ranked), epoch.height + 1 - epoch.placement_height
+    changed = (reachable - placement.reachable) | (placement.reachable - reachable)
+    if (
+        decision.is_rebalance
+        or 100 * (len(changed) + len(uplinks)) > MAX_DRIFT_PERCENT * peer_count
+        or (uplinks and age * PEERS_PER_CORRECTION_DELAY >= peer_count)
+        or not build_layout(settings, placement, reachable).has_enough_replacements()
+    ):
+        return replace(decision, uplinks=uplinks, is_rebalance_requested=True)
+    return decision

@@ -1,0 +1,1 @@
+"""Saves this peer's vote, and gets it admitted."""

@@ -1,0 +1,95 @@
+"""Hands this peer's vote to the peer that disperses it: a delegate, or this peer itself."""
+
+from collections.abc import Iterator
+
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import (
+    DeltaUpload,
+    DispersalRequest,
+    Upload,
+    UploadRequest,
+)
+from tallynet.protocol.placement.delegation import is_worth_batching, needs_delegate
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.placement import get_uplink_kbps, has_low_bandwidth
+from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.tally.vector import Vector
+
+# The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
+MAX_PING_DELAY_SECONDS = 60.0
+
+
+class Uploader:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        epoch: Epoch,
+        cell: Cell,
+        disperser: Disperser,
+        bases: UploadBases,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._detector = detector
+        self._height = epoch.height
+        self._member = epoch.registry.members[self._index]
+        self._cell = cell
+        self._disperser = disperser
+        self._bases = bases
+        self._delegate: int | None = None  # has been sent the vote
+        self._upload_count = 0
+
+    def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
+        """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
+        delegate = self._detector.select_peer(self._iterate_delegates(slices))
+        assert delegate is not None  # the last candidate is this peer
+        if delegate == self._delegate:
+            return
+        self._delegate = delegate
+        upload: Upload | DeltaUpload = Upload(self._height, vote_id, slices)
+        byte_count, route = sum(map(len, slices)), (self._index, delegate)
+        if delegate != self._index and vector is not None and has_low_bandwidth(self._member):
+            delta = self._bases.encode_upload(route, self._height, vote_id, vector)
+            if delta is not None and len(delta.payload) < byte_count:
+                upload, byte_count = delta, len(delta.payload)
+            self._bases.add_base(route, self._height, vote_id, vector)
+        self._outbox.send_message(delegate, upload)
+        # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
+        # the ping delay doubles with each upload.
+        seconds = byte_count * 8 / 1000 / get_uplink_kbps(self._member)
+        ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
+        self._detector.delay_ping(delegate, ping_delay_seconds)
+        self._upload_count += 1
+
+    def handle_dispersal_request(self, request: DispersalRequest) -> None:
+        """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
+        self._detector.adopt_suspicions(request.unreachable)
+        if self._delegate == self._index:
+            self._disperser.handle_request(self._index, request)
+        elif self._delegate is not None:
+            self._outbox.send_message(self._delegate, request)
+
+    def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
+        if sender == self._delegate:
+            self._outbox.count_mark(Mark.VOTE_UPLOADED_AGAIN)
+            self._bases.remove_base((self._index, sender))
+            self._delegate = None
+            self._clock.schedule_check(self._clock.now)
+
+    def _iterate_delegates(self, slices: list[bytes]) -> Iterator[int]:
+        member = self._member
+        is_needed = needs_delegate(member, self._cell)
+        if self._delegate is not None:
+            yield self._delegate
+        if member.index in self._disperser.delegates and (is_needed or is_worth_batching(slices)):
+            yield self._disperser.delegates[member.index]
+        if is_needed:
+            yield from self._cell.iterate_holders(member.index)
+        yield member.index

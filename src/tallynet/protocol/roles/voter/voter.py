@@ -1,0 +1,141 @@
+"""Gets this peer's vote admitted to one attempt."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.saved_vote import SavedVote, read_saved_vote
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
+from tallynet.protocol.messages.dispersal import Admission, AdmitRequest, DispersalRequest
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.roles.voter.uploader import Uploader
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.vector import Vector
+
+
+@dataclass(frozen=True)
+class Vote:
+    vector: Vector
+    digest: bytes
+
+
+class Voter:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        disk: Disk,
+        epoch: Epoch,
+        cell: Cell,
+        codec: VectorCodec,
+        uploader: Uploader,
+        get_measured_uplink: Callable[[], int],
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._disk = disk
+        self.admitted_id: VoteId | None = None
+        self._epoch = epoch
+        self._cell = cell
+        self._codec = codec
+        self._uploader = uploader
+        self._get_measured_uplink = get_measured_uplink
+        self._retries = detector.create_retries()
+        self._is_answered = False
+        self._is_synced = False
+        self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
+        self._saved = read_saved_vote(disk, epoch.round_number)
+        # A vote of this height was sent before a restart. The leader asks if fragments are missing.
+        self._should_disperse = self._saved is None or self._saved.height != epoch.height
+        if self._saved is not None:
+            self._outbox.count_mark(Mark.VOTE_RELOADED)
+            disk.call_after_sync(self._handle_sync)
+
+    @property
+    def is_waiting(self) -> bool:
+        return self._saved is not None and not self._is_answered
+
+    def warm_up(self) -> None:
+        self._codec.prepare_slices(self._cell.slice_count)
+
+    def submit_vote(self, vote: Vote) -> VoteResult:
+        if self._saved is None:
+            self._save_vote(vote)
+            self.check_timeouts()
+        assert self._saved is not None
+        vote_id = get_vote_id(vote.digest)
+        if self.admitted_id == vote_id and vote.digest != self._saved.digest:
+            # It was sent before the disk was lost. Only a saved vote is resubmitted after an abort.
+            self._is_synced = False
+            self._save_vote(vote)
+        if self.admitted_id == vote_id and self._is_synced:
+            return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
+        # A vote that was ever saved stays pending even if another vector is admitted: after an
+        # abort, it may still be counted.
+        is_saved = vote.digest == self._saved.digest or vote_id in self._saved.replaced_ids
+        return VoteResult(VoteState.PENDING if is_saved else VoteState.ALREADY_VOTED)
+
+    def handle_admission(self, sender: int, admission: Admission) -> None:
+        if admission.vote_id is not None and self.admitted_id is None:
+            # It lets the peer answer a repeated request after the closed set has expired.
+            self._disk.write_row(Key(Table.ADMISSION, self._epoch.height), admission.vote_id)
+            self._disk.request_sync()
+        self._is_answered, self.admitted_id = True, admission.vote_id
+        self._outbox.notify_progress()
+        if self._saved and admission.vote_id not in (None, get_vote_id(self._saved.digest)):
+            self._outbox.count_mark(Mark.VOTE_DISPLACED)
+
+    def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
+        if self._saved is not None and request.vote_id == get_vote_id(self._saved.digest):
+            self._should_disperse = True
+            self._uploader.handle_dispersal_request(request)
+            self._clock.schedule_check(self._clock.now)
+
+    def check_timeouts(self) -> None:
+        """Must be called only once the peer has caught up."""
+        if self._saved is None:
+            return
+        height = self._epoch.height
+        if self._saved.height != height:  # the attempt that it was sent to is aborted
+            self._save_vote(Vote(self._codec.decode_slices(self._saved.slices), self._saved.digest))
+        self._clock.schedule_tick()
+        vote_id = get_vote_id(self._saved.digest)
+        # An admitted voter keeps asking, slowly: that is what makes a new leader take over.
+        leader = self._detector.select_peer(self._cell.iterate_leaders(height))
+        if leader is not None and self._retries.should_transmit(
+            None, leader, self._get_retry_delay()
+        ):
+            self._outbox.send_message(
+                leader, AdmitRequest(height, vote_id, self._get_measured_uplink())
+            )
+        if self._should_disperse and not self._is_answered:
+            self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
+
+    def _get_retry_delay(self) -> float:
+        if self._is_answered:
+            return self._timing.max_retry_delay_seconds
+        return self._timing.admission_retry_delay_seconds
+
+    def _save_vote(self, vote: Vote) -> None:
+        slices = self._codec.encode_slices(vote.vector, self._cell.slice_count)
+        replaced_ids = () if self._saved is None else self._saved.replaced_ids
+        if self._saved is not None and self._saved.digest != vote.digest:
+            replaced_ids += (get_vote_id(self._saved.digest),)
+        self._vector = vote.vector
+        self._saved = SavedVote(vote.digest, self._epoch.height, slices, replaced_ids)
+        disk = self._disk
+        disk.write_row(Key(Table.VOTE, self._epoch.round_number), encode_value(self._saved))
+        disk.call_after_sync(self._handle_sync)
+
+    def _handle_sync(self) -> None:
+        self._is_synced = True
+        if self._is_answered:
+            self._outbox.notify_progress()

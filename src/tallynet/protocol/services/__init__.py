@@ -1,0 +1,1 @@
+"""Components that several roles use. No service imports another."""

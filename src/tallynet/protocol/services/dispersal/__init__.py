@@ -1,0 +1,1 @@
+"""Turns votes into fragments, and sends them to the holders."""

@@ -1,0 +1,61 @@
+"""Lets a low-bandwidth voter upload only the difference from its previous vote.
+
+Fragments must be decodable by any peer, so they are coded against the previous labels. The upload
+goes to one delegate, so it can be coded against the previous vote that this delegate received,
+which is less than half as large. A delegate that lacks that vote asks for the full upload.
+"""
+
+from typing import NamedTuple
+
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.dispersal import DeltaUpload
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
+
+
+class _Base(NamedTuple):
+    height: int
+    vote_id: VoteId
+    vector: Vector
+
+
+class UploadBases:
+    """The last vote that passed between each voter and delegate, of which this peer is one."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._bases: dict[tuple[int, int], _Base] = {}  # by (voter, delegate)
+
+    def add_base(
+        self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
+    ) -> None:
+        self._bases[route] = _Base(height, vote_id, vector)
+
+    def remove_base(self, route: tuple[int, int]) -> None:
+        self._bases.pop(route, None)
+
+    def remove_old_bases(self, height: int) -> None:
+        self._bases = {key: base for key, base in self._bases.items() if base.height >= height - 1}
+
+    def encode_upload(
+        self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
+    ) -> DeltaUpload | None:
+        if (base := self._bases.get(route)) is None:
+            return None
+        payload = self._build_codec(base).encode_labels(vector)
+        return DeltaUpload(height, vote_id, base.vote_id, payload)
+
+    def decode_upload(self, route: tuple[int, int], upload: DeltaUpload) -> Vector | None:
+        """Return None unless the result has the digest that `upload` names."""
+        base = self._bases.get(route)
+        if base is None or base.vote_id != upload.base_id:
+            return None
+        try:
+            vector = self._build_codec(base).decode_labels(upload.payload, 0, len(base.vector))
+        except DecodeError:
+            return None
+        return vector if get_vote_id(compute_vector_digest(vector)) == upload.vote_id else None
+
+    def _build_codec(self, base: _Base) -> VectorCodec:
+        return VectorCodec(self._settings.probe_count, self._settings.class_count, base.vector)

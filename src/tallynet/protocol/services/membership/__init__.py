@@ -1,0 +1,1 @@
+"""Brings signed joins and removals to the proposer."""

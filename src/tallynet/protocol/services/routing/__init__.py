@@ -1,0 +1,1 @@
+"""Carries messages between the proposer and the fleet, with bounded fan-in."""

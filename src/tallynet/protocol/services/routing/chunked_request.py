@@ -1,0 +1,53 @@
+"""A relayed request in chunks, so that each node of the tree can forward a part before it has all.
+
+Incompressible labels take about a second for each level of the tree. In chunks, the levels work
+at the same time. See journal/label-delivery.md.
+"""
+
+from dataclasses import dataclass, field
+
+from tallynet.consensus.messages import Accept, Request
+from tallynet.protocol.records.cell_log import compute_entry_hash
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+MAX_CHUNK_COUNT = 4_096
+
+
+@dataclass
+class ChunkedRequest:
+    head: Request  # of an Accept: with the first chunk of its entry
+    tail_count: int = 0  # the number of further chunks
+    entry_hash: bytes = b""  # of the whole entry, if there are further chunks
+    tail: list[bytes] = field(default_factory=list)  # those that have arrived
+
+    def __post_init__(self) -> None:
+        has_entry = isinstance(self.head, Accept) and len(self.head.entries) == 1
+        if self.tail_count > (MAX_CHUNK_COUNT if has_entry else 0):
+            raise RemoteProtocolError(f"a request cannot have {self.tail_count} further chunks")
+
+    @classmethod
+    def split_request(cls, request: Request, chunk_bytes: int) -> "ChunkedRequest":
+        if not isinstance(request, Accept):
+            return cls(request)
+        (entry,) = request.entries
+        size = max(chunk_bytes, -(-len(entry) // MAX_CHUNK_COUNT))
+        first, *tail = (entry[start : start + size] for start in range(0, len(entry), size))
+        entry_hash = compute_entry_hash(entry) if tail else b""
+        return cls(Accept(request.ballot, request.start, (first,)), len(tail), entry_hash, tail)
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.tail) == self.tail_count
+
+    def add_chunk(self, index: int, data: bytes) -> bool:
+        """Return whether it is the next chunk. Any other is dropped, and sent again later."""
+        if is_next := index == len(self.tail) < self.tail_count:
+            self.tail.append(data)
+        return is_next
+
+    def assemble_request(self) -> Request:
+        assert self.is_complete
+        if not isinstance(self.head, Accept) or not self.tail:
+            return self.head
+        entry = b"".join([*self.head.entries, *self.tail])
+        return Accept(self.head.ballot, self.head.start, (entry,))

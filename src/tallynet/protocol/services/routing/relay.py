@@ -1,0 +1,322 @@
+"""Carries the proposer's requests down the relay tree, and the merged replies back up.
+
+A node of the tree is served by its owner or, if the owner is suspected, by a substitute. Replies
+are sets, so merging one twice or along two paths is harmless.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from tallynet.consensus.messages import Accept, Ballot, Reply, Request
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
+from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.replication.acceptors import FleetAcceptor
+from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
+
+# How long a node waits for the rest of its subtree before it passes on the replies that it has.
+PARTIAL_REPLY_DELAY_SECONDS = 0.04
+# A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
+# them, so the parent would otherwise suspect it, or send the chunks again.
+PROGRESS_REPLY_DELAY_SECONDS = 1.0
+
+
+@dataclass
+class _Broadcast:
+    """One request, at one node."""
+
+    node: int
+    chunks: ChunkedRequest
+    send_reply: Callable[[RelayReply], None]
+    reply: Reply
+    pending_nodes: set[int]  # the children that have not completed, and `node` for its owner
+    retries: Retries
+    shared_suspicions: PeerSet = NO_PEERS
+    unreachable: PeerSet = NO_PEERS
+    lacking_labels: PeerSet = NO_PEERS
+    expiry: float = 0.0
+    source: int = 0  # of the last chunk
+    transfer_time: float = -math.inf  # when a chunk last reached this node or a child
+    reply_time: float = math.inf  # finite while there are replies to pass on
+    servers: dict[int, int] = field(default_factory=dict)  # by child node
+    chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
+    # Children that probably have the proposal. They get chunks only after a reply that lacks some.
+    withheld_nodes: set[int] = field(default_factory=set)
+
+    @property
+    def ballot(self) -> Ballot:
+        return self.chunks.head.ballot
+
+    @property
+    def is_accept(self) -> bool:
+        return isinstance(self.chunks.head, Accept)
+
+
+class Relay:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        epoch: Epoch,
+        acceptor: FleetAcceptor,
+        labels: LabelStore,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._certificate = environment.identity.certificate
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._height = epoch.height
+        self._layout = epoch.layout
+        self._acceptor = acceptor
+        self._labels = labels
+        self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
+        self._contacted_peer: int | None = None
+        self._contact_time = self._clock.now
+
+    def start_broadcast(
+        self, request: Request, unreachable: PeerSet, handle_reply: Callable[[RelayReply], None]
+    ) -> None:
+        chunks = ChunkedRequest.split_request(request, self._settings.relay_chunk_bytes)
+        self._start_node(ROOT_NODE, chunks, unreachable, handle_reply)
+
+    def list_downstream_peers(self) -> list[int]:
+        """Return the peers that this one must tell when the decision is chosen."""
+        own_node = self._layout.get_node(self._index)
+        children = () if own_node is None else self._layout.get_child_nodes(own_node)
+        servers = {child: self._layout.ranked[child] for child in children}
+        for broadcast in self._broadcasts.values():
+            servers |= broadcast.servers
+        return [peer for peer in dict.fromkeys(servers.values()) if peer != self._index]
+
+    def handle_request(self, sender: int, message: RelayRequest) -> None:
+        node, request = message.node, message.request
+        if node >= len(self._layout.ranked):
+            raise RemoteProtocolError(f"node is {node}; the tree has {len(self._layout.ranked)}")
+
+        def send_reply(reply: RelayReply) -> None:
+            self._outbox.send_message(sender, reply)
+
+        is_accept, current = isinstance(request, Accept), self._broadcasts.get(node)
+        position = (request.ballot, is_accept)
+        if current is None or position > (current.ballot, current.is_accept):
+            if current is not None and self._should_defer(current, sender):
+                self._outbox.count_mark(Mark.BALLOT_DEFERRED)
+                return  # another ballot would waste the transfer; the sender repeats its request
+            chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
+            self._start_node(node, chunks, message.unreachable, send_reply)
+        elif position == (current.ballot, current.is_accept):
+            current.send_reply = send_reply
+            current.expiry = self._clock.now + self._timing.demand_lease_seconds
+            self._pass_on_replies(current)
+            self._clock.schedule_tick()
+        elif request.ballot < current.ballot:
+            refusal = Reply(request.ballot, higher_ballot=current.ballot)
+            send_reply(RelayReply(self._height, node, is_accept, refusal, NO_PEERS, True))
+
+    def handle_chunk(self, sender: int, chunk: RelayChunk) -> None:
+        broadcast = self._broadcasts.get(chunk.node)
+        if (
+            broadcast is not None
+            and broadcast.ballot == chunk.ballot
+            and broadcast.chunks.add_chunk(chunk.index, chunk.data)
+        ):
+            broadcast.source, broadcast.transfer_time = sender, self._clock.now
+            self._postpone_requests(sender)
+            for child, server in broadcast.servers.items():
+                self._send_chunks(broadcast, child, server, start=chunk.index)
+                broadcast.retries.postpone_send(child)
+            self._deliver_request(broadcast)
+
+    def handle_reply(self, sender: int, message: RelayReply) -> None:
+        broadcast = self._broadcasts.get(self._layout.get_parent_node(message.node))
+        if (
+            broadcast is not None
+            and message.reply.ballot == broadcast.ballot
+            and message.is_accept == broadcast.is_accept
+        ):
+            broadcast.unreachable |= message.unreachable
+            has_responders = message.reply.responders.members - broadcast.reply.responders.members
+            if has_chunks := message.chunk_count > broadcast.chunk_counts.get(message.node, 0):
+                broadcast.transfer_time = self._clock.now
+                self._postpone_requests(sender)
+            if has_responders or has_chunks:
+                broadcast.retries.postpone_send(message.node)
+            broadcast.chunk_counts[message.node] = message.chunk_count
+            if message.node in broadcast.withheld_nodes:
+                broadcast.withheld_nodes.remove(message.node)
+                self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
+            broadcast.lacking_labels |= message.lacking_labels
+            self._merge_reply(broadcast, message.node, message.reply, message.is_complete)
+
+    def check_timeouts(self) -> None:
+        for broadcast in list(self._broadcasts.values()):
+            if broadcast.pending_nodes and (
+                broadcast.node == ROOT_NODE or self._clock.now < broadcast.expiry
+            ):
+                self._forward_request(broadcast)
+            if self._clock.check_deadline(broadcast.reply_time):
+                self._pass_on_replies(broadcast)
+        if not self._certificate.accepts_inbound:
+            self._contact_parent()
+
+    def _postpone_requests(self, peer: int) -> None:
+        """Requests to `peer` and its replies queue behind the chunks of the other nodes."""
+        for broadcast in self._broadcasts.values():
+            for child, server in broadcast.servers.items():
+                if server == peer:
+                    broadcast.retries.postpone_send(child)
+
+    def _should_defer(self, broadcast: _Broadcast, sender: int) -> bool:
+        """Return whether `broadcast` is a transfer in progress from another peer than `sender`."""
+        return (
+            self._clock.now < broadcast.transfer_time + self._timing.transfer_timeout_seconds
+            and bool(broadcast.pending_nodes)
+            and broadcast.source != sender
+            and broadcast.source not in self._detector.suspected
+        )
+
+    def _contact_parent(self) -> None:
+        """Keep a connection to the server of the parent node, which cannot open one itself."""
+        detector, layout = self._detector, self._layout
+        is_lost = self._contacted_peer is None or self._contacted_peer in detector.suspected
+        if not (is_lost or self._clock.check_deadline(self._contact_time)):
+            return
+        node = layout.get_node(self._index)
+        assert node is not None
+        if (parent := layout.get_parent_node(node)) == ROOT_NODE:
+            server = detector.select_peer(layout.iterate_proposers(self._height))
+        else:
+            server = detector.select_peer(layout.iterate_node_candidates(parent))
+        if server is None or server == self._index:
+            return
+        if server != self._contacted_peer:
+            self._contacted_peer, self._contact_time = server, self._clock.now
+            detector.send_ping(server)
+        elif detector.was_heard_since(server, self._contact_time):
+            self._contact_time = self._clock.now + self._timing.gossip_interval_seconds
+            self._clock.schedule_check(self._contact_time)
+
+    def _start_node(
+        self,
+        node: int,
+        chunks: ChunkedRequest,
+        suspicions: PeerSet,
+        send_reply: Callable[[RelayReply], None],
+    ) -> None:
+        pending_nodes = set(self._layout.get_child_nodes(node))
+        broadcast = self._broadcasts[node] = _Broadcast(
+            node,
+            chunks,
+            send_reply,
+            Reply(chunks.head.ballot),
+            pending_nodes,
+            self._detector.create_retries(),
+        )
+        if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
+            broadcast.chunks, broadcast.withheld_nodes = accepted_chunks, set(pending_nodes)
+        broadcast.shared_suspicions = suspicions
+        broadcast.expiry = self._clock.now + self._timing.demand_lease_seconds
+        self._detector.adopt_suspicions(suspicions)
+        if node == self._layout.get_node(self._index):
+            pending_nodes.add(node)
+        elif node != ROOT_NODE:
+            self._outbox.count_mark(Mark.RELAY_SUBSTITUTED)
+            broadcast.unreachable = PeerSet.from_indices([self._layout.ranked[node]])
+        self._forward_request(broadcast)
+        self._deliver_request(broadcast)
+
+    def _find_accepted_chunks(self, chunks: ChunkedRequest) -> ChunkedRequest | None:
+        """Return the complete request, if this peer has accepted its proposal in any ballot."""
+        head, entries = chunks.head, self._acceptor.state.log.entries
+        if not (isinstance(head, Accept) and entries):
+            return None
+        accept = Accept(head.ballot, head.start, entries)
+        accepted = ChunkedRequest.split_request(accept, self._settings.relay_chunk_bytes)
+        return accepted if accepted.tail and accepted.entry_hash == chunks.entry_hash else None
+
+    def _deliver_request(self, broadcast: _Broadcast) -> None:
+        """Pass the request to this peer's acceptor, if this is its own node and all is here."""
+        node = broadcast.node
+        if not broadcast.chunks.is_complete:
+            self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY_SECONDS)
+        elif node in broadcast.pending_nodes:
+            request = broadcast.chunks.assemble_request()
+            if self._labels.find_missing_round() is not None:
+                broadcast.lacking_labels |= PeerSet.from_indices([self._index])
+            self._acceptor.handle_request(
+                request, lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True)
+            )
+
+    def _forward_request(self, broadcast: _Broadcast) -> None:
+        # An Accept carries the labels, and can take seconds to reach a whole subtree.
+        delay = self._timing.proposal_retry_delay_seconds if broadcast.is_accept else None
+        for child in sorted(broadcast.pending_nodes - {broadcast.node}):
+            server = self._detector.select_peer(self._layout.iterate_node_candidates(child))
+            if server is None:
+                broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
+                self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
+            elif broadcast.retries.should_transmit(child, server, delay):
+                if broadcast.servers.get(child) != server:
+                    broadcast.servers[child], broadcast.chunk_counts[child] = server, 0
+                suspicions = broadcast.shared_suspicions
+                if not self._layout.get_child_nodes(child):
+                    suspicions = NO_PEERS
+                chunks = broadcast.chunks
+                message = RelayRequest(
+                    self._height,
+                    child,
+                    chunks.head,
+                    suspicions,
+                    chunks.tail_count,
+                    chunks.entry_hash,
+                )
+                self._outbox.send_message(server, message)
+                self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
+
+    def _send_chunks(self, broadcast: _Broadcast, child: int, server: int, start: int) -> None:
+        if child in broadcast.withheld_nodes:
+            return
+        for index, data in enumerate(broadcast.chunks.tail[start:], start):
+            chunk = RelayChunk(self._height, child, broadcast.ballot, index, data)
+            self._outbox.send_message(server, chunk)
+
+    def _merge_reply(
+        self, broadcast: _Broadcast, node: int, reply: Reply, is_complete: bool
+    ) -> None:
+        broadcast.reply = broadcast.reply.merge(reply)
+        if is_complete:
+            broadcast.pending_nodes.discard(node)
+        if broadcast.node == ROOT_NODE or not broadcast.pending_nodes:
+            self._pass_on_replies(broadcast)
+        else:
+            self._schedule_reply(broadcast, PARTIAL_REPLY_DELAY_SECONDS)
+
+    def _schedule_reply(self, broadcast: _Broadcast, delay: float) -> None:
+        broadcast.reply_time = min(broadcast.reply_time, self._clock.now + delay)
+        self._clock.schedule_check(broadcast.reply_time)
+
+    def _pass_on_replies(self, broadcast: _Broadcast) -> None:
+        broadcast.reply_time = math.inf
+        broadcast.send_reply(
+            RelayReply(
+                self._height,
+                broadcast.node,
+                broadcast.is_accept,
+                broadcast.reply,
+                broadcast.unreachable,
+                is_complete=not broadcast.pending_nodes,
+                lacking_labels=broadcast.lacking_labels,
+                chunk_count=len(broadcast.chunks.tail),
+            )
+        )

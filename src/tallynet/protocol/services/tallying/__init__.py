@@ -1,0 +1,1 @@
+"""Stores fragments, and runs the tasks that turn closed sets into labels."""

@@ -1,0 +1,144 @@
+"""The per-height state for tallying: always for the current height, on demand for older ones."""
+
+from dataclasses import dataclass
+from random import Random
+
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.base import TallyMessage
+from tallynet.protocol.messages.tallying import (
+    ClosedSetReply,
+    ClosedSetRequest,
+    FragmentsReply,
+    FragmentsRequest,
+    RestoreReply,
+    RestoreRequest,
+    TaskRequest,
+    TaskResult,
+)
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.task_runner import TaskRunner
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.tally.codec import VectorCodec
+
+# Without a limit, reading many tallies keeps each in memory for its whole lease.
+MAX_FINISHED_HEIGHT_COUNT = 3
+
+
+@dataclass(frozen=True)
+class HeightState:
+    epoch: Epoch
+    codec: VectorCodec
+    reconstruction: FragmentReconstruction
+    runner: TaskRunner
+
+
+class HeightStates:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        disk: Disk,
+        random: Random,
+        history: History,
+        labels: LabelStore,
+    ) -> None:
+        self._environment = environment
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._disk = disk
+        self._random = random
+        self._history = history
+        self._labels = labels
+        self._stores: dict[int, VoteStore] = {}
+        self._height_states: dict[int, HeightState] = {}
+        self._expiries: dict[int, float] = {}
+
+    def get_store(self, height: int) -> VoteStore:
+        history = self._history
+        self._expiries[height] = self._clock.now + self._timing.demand_lease_seconds
+        if height not in self._stores:
+            self._unload_finished_heights()
+            epoch = history.epoch if height == history.height else history.build_epoch(height)
+            self._stores[height] = VoteStore(
+                self._environment, self._detector, self._disk, self._random, history, epoch
+            )
+        return self._stores[height]
+
+    def get_state(self, height: int) -> HeightState | None:
+        """Return None while the labels that the votes are coded against are being fetched."""
+        store = self.get_store(height)
+        if height not in self._height_states:
+            if (codec := self._labels.fetch_codec(store.epoch.round_number)) is None:
+                return None
+            reconstruction = FragmentReconstruction(
+                self._environment, self._detector, self._disk, store, codec
+            )
+            runner = TaskRunner(
+                self._environment, self._detector, self._random, store, reconstruction, codec
+            )
+            self._height_states[height] = HeightState(store.epoch, codec, reconstruction, runner)
+        return self._height_states[height]
+
+    def unload_height(self, height: int) -> None:
+        if (store := self._stores.pop(height, None)) is not None:
+            store.close()
+            del self._expiries[height]
+        self._height_states.pop(height, None)
+
+    def handle_message(self, sender: int, message: TallyMessage) -> None:
+        height = message.subject_height
+        if not BOOTSTRAP_HEIGHT < height <= self._history.height:
+            return
+        if message.height == height < self._history.height:
+            return  # the sender does not know yet that the attempt has ended
+        match message:
+            case ClosedSetRequest():
+                self.get_store(height).handle_closed_set_request(sender, message)
+            case ClosedSetReply():
+                self.get_store(height).handle_closed_set_reply(sender, message)
+            case FragmentsRequest():
+                self.get_store(height).handle_fragments_request(sender, message)
+            case _ if (height_state := self.get_state(height)) is not None:
+                _dispatch_to_state(height_state, sender, message)
+
+    def check_timeouts(self) -> None:
+        for height, store in list(self._stores.items()):
+            if height != self._history.height and self._clock.now > self._expiries[height]:
+                self.unload_height(height)
+                self._disk.request_sync()
+                continue
+            store.check_timeouts()
+            if (height_state := self._height_states.get(height)) is not None:
+                height_state.runner.check_timeouts()
+                height_state.reconstruction.check_timeouts()
+
+    def _unload_finished_heights(self) -> None:
+        """Keep those that were used last. A later request computes the others again."""
+        heights = [
+            height
+            for height, height_state in self._height_states.items()
+            if height != self._history.height and height_state.runner.is_finished
+        ]
+        heights.sort(key=self._expiries.__getitem__)
+        for height in heights[:-MAX_FINISHED_HEIGHT_COUNT]:
+            self.unload_height(height)
+
+
+def _dispatch_to_state(height_state: HeightState, sender: int, message: TallyMessage) -> None:
+    match message:
+        case TaskResult():
+            height_state.runner.handle_result(sender, message)
+        case TaskRequest():
+            height_state.runner.handle_request(sender, message)
+        case RestoreRequest():
+            height_state.reconstruction.handle_restore_request(sender, message)
+        case RestoreReply():
+            height_state.reconstruction.handle_restore_reply(sender, message)
+        case FragmentsReply():
+            height_state.reconstruction.handle_fragments_reply(sender, message)

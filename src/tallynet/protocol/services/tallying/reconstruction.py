@@ -1,0 +1,219 @@
+"""Recreates fragments whose holder is gone.
+
+All requests for one vote go to one peer, so a vote is rebuilt once however many of its fragments
+are missing. That peer is the voter if it is reachable, since it has the whole vote.
+"""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.saved_vote import read_saved_vote
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.reports import VoteLost
+from tallynet.protocol.messages.tallying import (
+    FragmentsReply,
+    FragmentsRequest,
+    RestoreReply,
+    RestoreRequest,
+)
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.erasure import decode_fragments, encode_fragments
+from tallynet.tally.vector import DecodeError, compute_vector_digest
+
+
+@dataclass
+class Rebuild:
+    voter: int
+    vote_id: VoteId | None  # None: any vector of the voter
+    cell: Cell
+    retries: Retries
+    vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
+    has_failed: bool = False  # each source has answered or is unreachable, at least once
+    expiry: float = 0.0
+    resume_time: float = 0.0
+    fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
+    answered: set[int] = field(default_factory=set)
+    contributors: set[int] = field(default_factory=set)
+    # An ordered set of (peer, fragment index).
+    requests: dict[tuple[int, int], None] = field(default_factory=dict)
+
+
+class FragmentReconstruction:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        disk: Disk,
+        store: VoteStore,
+        codec: VectorCodec,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._disk = disk
+        self._epoch = store.epoch
+        self._store = store
+        self._codec = codec
+        self._retries = detector.create_retries()
+        self._sources: dict[int, int] = {}  # by voter: the other peer that was asked last
+        self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
+
+    def request_fragment(
+        self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
+    ) -> None:
+        """Have the fragment added to the store. Repeat the call on every tick until it is."""
+        cell = self._store.get_voter_cell(voter)
+        candidates: Iterable[int] = itertools.chain([voter], cell.iterate_holders(voter))
+        own_rebuild = self._rebuilds.get((voter, vote_id))
+        if own_rebuild is not None and own_rebuild.has_failed and own_rebuild.vote is None:
+            # Another peer may reach more holders than this one does.
+            candidates = (peer for peer in candidates if peer != self._index)
+        candidates = itertools.chain(candidates, [self._index])
+        source = self._detector.select_substitute(candidates, self._sources.get(voter))
+        if source is not None and source != self._index:
+            self._sources[voter] = source
+        if source is not None and self._retries.should_transmit((voter, fragment_index), source):
+            request = RestoreRequest(
+                self._store.current_height,
+                self._epoch.height,
+                voter,
+                vote_id,
+                fragment_index,
+                unreachable & cell.voters,
+            )
+            self._outbox.send_message(source, request)
+
+    def rebuild_vote(self, voter: int, vote_id: VoteId | None) -> Rebuild:
+        """Start rebuilding the vote, or renew the demand for it."""
+        if (rebuild := self._rebuilds.get((voter, vote_id))) is None:
+            rebuild = Rebuild(
+                voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
+            )
+            self._rebuilds[voter, vote_id] = rebuild
+            if voter == self._index:
+                saved = read_saved_vote(self._disk, self._epoch.round_number)
+                if saved and (saved.height, get_vote_id(saved.digest)) == (
+                    self._epoch.height,
+                    vote_id,
+                ):
+                    rebuild.vote = (get_vote_id(saved.digest), saved.slices)
+            self._request_fragments(rebuild)
+        rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
+        return rebuild
+
+    def forget_search(self, voter: int) -> None:
+        del self._rebuilds[voter, None]
+
+    def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
+        if request.fragment_index >= len(self._store.get_voter_cell(request.voter).holders):
+            raise RemoteProtocolError(
+                f"fragment_index is {request.fragment_index}; the cell has fewer"
+            )
+        self._detector.adopt_suspicions(request.unreachable)
+        rebuild = self.rebuild_vote(request.voter, request.vote_id)
+        rebuild.requests[sender, request.fragment_index] = None
+        self._answer_requests(rebuild)
+
+    def handle_restore_reply(self, sender: int, reply: RestoreReply) -> None:
+        self._store.add_fragments([reply.fragment])
+
+    def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
+        for rebuild in list(self._rebuilds.values()):
+            if rebuild.voter != reply.voter or rebuild.vote is not None:
+                continue
+            rebuild.answered.add(sender)
+            for _, vote_id, fragment_index, data in reply.fragments:
+                if rebuild.vote_id in (None, vote_id) and fragment_index < len(
+                    rebuild.cell.holders
+                ):
+                    rebuild.fragments[vote_id][fragment_index] = data
+                    rebuild.contributors.add(sender)
+            self._decode_vote(rebuild)
+            self._answer_requests(rebuild)
+
+    def check_timeouts(self) -> None:
+        now = self._clock.now
+        self._rebuilds = {key: item for key, item in self._rebuilds.items() if now < item.expiry}
+        for rebuild in self._rebuilds.values():
+            self._request_fragments(rebuild)
+
+    def _request_fragments(self, rebuild: Rebuild) -> None:
+        height = self._epoch.height
+        if rebuild.vote is None and rebuild.has_failed:
+            self._store.report_loss(VoteLost(height, rebuild.voter))
+        if rebuild.vote is not None or not self._clock.check_deadline(rebuild.resume_time):
+            return
+        request = FragmentsRequest(
+            self._store.current_height, height, rebuild.voter, rebuild.vote_id
+        )
+        for sources in (rebuild.cell.holders, self._store.iterate_repairers(rebuild.cell)):
+            pending = [
+                peer
+                for peer in dict.fromkeys(sources)
+                if peer not in rebuild.answered and self._detector.watch_peer(peer)
+            ]
+            for peer in pending:
+                if rebuild.retries.should_transmit(
+                    peer, peer, self._timing.bulk_retry_delay_seconds
+                ):
+                    self._outbox.send_message(peer, request)
+                    if peer not in rebuild.cell.rule.members:
+                        self._outbox.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)
+            if pending:
+                self._clock.schedule_tick()
+                return
+        self._handle_failure(rebuild)
+
+    def _handle_failure(self, rebuild: Rebuild) -> None:
+        """Start over later, as holders may return. The proposer aborts if they do not."""
+        rebuild.has_failed = True
+        rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
+        is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
+        rebuild.resume_time = (
+            rebuild.expiry if is_search else self._clock.now + self._timing.retry_delay_seconds
+        )
+        self._clock.schedule_tick()
+
+    def _decode_vote(self, rebuild: Rebuild) -> None:
+        cell = rebuild.cell
+        for vote_id, fragments in rebuild.fragments.items():
+            if len(fragments) < cell.slice_count:
+                continue
+            try:
+                slices = decode_fragments(fragments, cell.slice_count, len(cell.holders))
+                digest = compute_vector_digest(self._codec.decode_slices(slices))
+            except DecodeError:
+                continue
+            if get_vote_id(digest) == vote_id:
+                self._outbox.count_mark(Mark.VOTE_REBUILT)
+                rebuild.vote, rebuild.fragments = (vote_id, slices), {}
+                return
+
+    def _answer_requests(self, rebuild: Rebuild) -> None:
+        if rebuild.vote is None or not rebuild.requests:
+            return
+        vote_id, fragments = rebuild.vote
+        if any(
+            fragment_index >= rebuild.cell.slice_count for _, fragment_index in rebuild.requests
+        ):
+            fragments = encode_fragments(fragments, len(rebuild.cell.holders))
+        for peer, fragment_index in rebuild.requests:
+            fragment = Fragment(rebuild.voter, vote_id, fragment_index, fragments[fragment_index])
+            self._outbox.send_message(
+                peer, RestoreReply(self._store.current_height, self._epoch.height, fragment)
+            )
+        rebuild.requests.clear()

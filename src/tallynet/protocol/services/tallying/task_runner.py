@@ -1,0 +1,316 @@
+"""Runs this peer's share of the task graph.
+
+Without faults, each output is pushed to the tasks that need it. If the labels are late, the
+proposer *demands* the root task. A demanded task requests each missing input from the first
+reachable executor of that input, for which the request is a demand in turn. So only what is
+missing is recomputed. A client's read of an old tally is a demand too.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from random import Random
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
+from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
+from tallynet.protocol.records.cell_log import VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.task_output import (
+    Output,
+    combine_inputs,
+    decode_output,
+    encode_output,
+)
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.histogram import Tally, merge_tallies
+from tallynet.tally.vector import DecodeError
+
+
+@dataclass(eq=False)
+class _Job:
+    task: Task | None  # None for a client's read
+    inputs: dict[Edge, Output | None]
+    retries: Retries
+    job_id: int
+    output: Output | None = None
+    demand_start: float = math.inf
+    demand_expiry: float = -math.inf
+    unreachable: PeerSet = NO_PEERS
+    is_substitute_allowed: bool = True
+    executors: dict[Edge, int] = field(default_factory=dict)  # of the inputs, as last selected
+    subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
+    missing_votes: list[tuple[int, VoteId]] | None = None  # of a COUNT task, once the cell closed
+    counted_votes: set[tuple[int, VoteId]] = field(default_factory=set)  # of a COUNT task
+    tally: Tally | None = None  # of `counted_votes`
+
+
+class TaskRunner:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        store: VoteStore,
+        reconstruction: FragmentReconstruction,
+        codec: VectorCodec,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._random = random
+        self._epoch = store.epoch
+        self._graph = store.epoch.graph
+        self._store = store
+        self._reconstruction = reconstruction
+        self._codec = codec
+        self._jobs: dict[Task | range, _Job] = {}
+        self._counting_jobs: list[_Job] = []
+        self._waiting_jobs: dict[Edge, list[_Job]] = {}
+        self._retries = detector.create_retries()
+        self._is_current = self._epoch.height == self._store.current_height
+        cell = self._epoch.layout.get_cell(self._index)
+        if self._is_current and cell and self._index in cell.holders[: cell.slice_count]:
+            self._get_job(Task(0, cell.index, cell.holders.index(self._index)))
+        store.set_listener(self._resume_counting)
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether there are jobs, and each has its output."""
+        return bool(self._jobs) and all(job.output is not None for job in self._jobs.values())
+
+    def get_output(self, task: Task) -> Output | None:
+        job = self._jobs.get(task)
+        return None if job is None else job.output
+
+    def prepare_counting(self) -> None:
+        """Count the slices that are here. Meant for the time in which the cell's log commits."""
+        for job in self._counting_jobs:
+            self._count_votes(job, self._store.fragments)
+
+    def demand_task(self, task: Task, unreachable: PeerSet, is_substitute_allowed: bool) -> None:
+        job = self._get_job(task)
+        job.is_substitute_allowed = is_substitute_allowed
+        self._demand_job(job, unreachable)
+
+    def read_rows(self, start: int, stop: int) -> Output | None:
+        """Return rows of the complete tally, or demand them and return None."""
+        if (job := self._jobs.get(range(start, stop))) is None:
+            job = self._add_job(range(start, stop), self._graph.list_tally_edges(start, stop))
+        self._demand_job(job, NO_PEERS)
+        return job.output
+
+    def handle_request(self, sender: int, request: TaskRequest) -> None:
+        self._check_edge(request.edge)
+        job = self._get_job(request.edge.task)
+        job.subscribers[sender, request.edge] = 0 if self._is_current else request.job_id
+        job.is_substitute_allowed = request.is_substitute_allowed
+        self._demand_job(job, request.unreachable)
+        self._publish_output(job)
+
+    def handle_result(self, sender: int, result: TaskResult) -> None:
+        self._check_edge(result.edge)
+        if result.voter_count > len(self._epoch.registry.members):
+            raise RemoteProtocolError(f"voter_count is {result.voter_count}; there are fewer peers")
+        if self._find_waiting_jobs(result.edge):
+            kind = self._graph.get_kind(result.edge.task)
+            self._add_input(result.edge, decode_output(result, kind, self._codec))
+
+    def check_timeouts(self) -> None:
+        now = self._clock.now
+        for key, job in list(self._jobs.items()):
+            if now < job.demand_expiry:
+                self._request_inputs(job)
+            elif job.task is None:
+                self._remove_job(key)
+
+    def _check_edge(self, edge: Edge) -> None:
+        if not self._graph.is_valid_edge(edge):
+            raise RemoteProtocolError(f"{edge} is not in the graph of height {self._epoch.height}")
+
+    def _get_job(self, task: Task) -> _Job:
+        return self._jobs.get(task) or self._add_job(task, self._graph.list_inputs(task))
+
+    def _add_job(self, key: Task | range, inputs: list[Edge]) -> _Job:
+        task = key if isinstance(key, Task) else None
+        job_id = self._random.getrandbits(16)
+        job = self._jobs[key] = _Job(
+            task, dict.fromkeys(inputs), self._detector.create_retries(), job_id
+        )
+        for edge in inputs:
+            self._waiting_jobs.setdefault(edge, []).append(job)
+        if task is not None and self._get_owner(task) != self._index:
+            self._outbox.count_mark(Mark.TASK_SUBSTITUTED)
+        if not inputs:
+            self._counting_jobs.append(job)
+            self._resume_counting()
+        return job
+
+    def _remove_job(self, key: Task | range) -> None:
+        job = self._jobs.pop(key)
+        for edge, output in job.inputs.items():
+            if output is None:
+                self._waiting_jobs[edge].remove(job)
+
+    def _get_owner(self, task: Task) -> int:
+        return next(self._graph.iterate_executors(task, self._epoch.height))
+
+    def _demand_job(self, job: _Job, unreachable: PeerSet) -> None:
+        job.demand_start = min(job.demand_start, self._clock.now)
+        job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
+        job.unreachable = unreachable
+        self._detector.adopt_suspicions(unreachable)
+        self._request_inputs(job)
+
+    def _request_inputs(self, job: _Job) -> None:
+        if job.output is not None or not self._clock.check_deadline(job.demand_start):
+            return
+        self._clock.schedule_tick()
+        if job in self._counting_jobs:
+            assert job.task is not None
+            self._store.fetch_closed_set(self._epoch.layout.cells[job.task.group])
+            for voter, vote_id in job.missing_votes or ():
+                if self._store.get_fragment(voter, vote_id, job.task.part) is None:
+                    self._reconstruction.request_fragment(
+                        voter, vote_id, job.task.part, job.unreachable
+                    )
+        for edge, output in job.inputs.items():
+            if output is None:
+                self._request_input(job, edge)
+
+    def _request_input(self, job: _Job, edge: Edge) -> None:
+        height, unreachable = self._epoch.height, job.unreachable
+        if job.is_substitute_allowed:
+            candidates = self._graph.iterate_executors(edge.task, height)
+            executor = self._detector.select_substitute(candidates, job.executors.get(edge))
+            job.executors[edge] = executor = self._index if executor is None else executor
+        elif not self._detector.watch_peer(executor := self._get_owner(edge.task)):
+            return
+        if self._graph.get_kind(edge.task) is TaskKind.COUNT:
+            unreachable &= self._epoch.layout.cells[edge.task.group].voters
+        # A changed request is sent at once.
+        if job.retries.should_transmit((edge, unreachable, job.is_substitute_allowed), executor):
+            request = TaskRequest(
+                self._store.current_height,
+                height,
+                edge,
+                unreachable,
+                job.job_id,
+                job.is_substitute_allowed,
+            )
+            self._outbox.send_message(executor, request)
+
+    def _resume_counting(self) -> None:
+        """Run each COUNT task whose closed set and slices are here."""
+        for job in list(self._counting_jobs):
+            assert job.task is not None
+            closed_set, fragment_index = self._store.get_closed_set(job.task.group), job.task.part
+            if closed_set is None:
+                continue
+            if job.missing_votes is None:
+                job.missing_votes = list(closed_set.items())
+                # A vote is admitted before its last fragments arrive, so those get some time.
+                job.demand_start = min(
+                    job.demand_start, self._clock.now + self._timing.pull_delay_seconds
+                )
+                job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
+                is_demanded = self._clock.now >= job.demand_start
+                self._clock.schedule_check(self._clock.now if is_demanded else job.demand_start)
+            while job.missing_votes and (
+                self._store.get_fragment(*job.missing_votes[-1], fragment_index) is not None
+            ):
+                job.missing_votes.pop()
+            if not job.missing_votes:
+                self._counting_jobs.remove(job)
+                tally = self._count_votes(job, closed_set.items())
+                self._finish_job(
+                    job, Output(len(closed_set), compute_closed_set_checksum(closed_set), tally)
+                )
+
+    def _count_votes(self, job: _Job, votes: Iterable[tuple[int, VoteId]]) -> Tally:
+        """Return the tally of those `votes` whose slices are here, reusing the last call's."""
+        assert job.task is not None
+        slices = {
+            vote: payload
+            for vote in votes
+            if (payload := self._store.get_fragment(*vote, job.task.part)) is not None
+        }
+        if not job.counted_votes <= slices.keys():
+            job.counted_votes, job.tally = set(), None
+        payloads = [payload for vote, payload in slices.items() if vote not in job.counted_votes]
+        if payloads or job.tally is None:
+            tally = self._count_slices(payloads, *self._graph.get_range(job.task))
+            job.tally = tally if job.tally is None else merge_tallies([job.tally, tally])
+            job.counted_votes = set(slices)
+        return job.tally
+
+    def _count_slices(self, payloads: list[bytes], start: int, stop: int) -> Tally:
+        """Return the tally of `payloads`, in which an undecodable one counts as abstentions.
+
+        Every executor sees the same bytes, so the result stays a pure function of them, and a voter
+        that sends garbage cannot abort the round.
+        """
+        try:
+            return self._codec.count_slices(payloads, start, stop)
+        except DecodeError:
+            if middle := len(payloads) // 2:
+                halves = (payloads[:middle], payloads[middle:])
+                return merge_tallies([self._count_slices(half, start, stop) for half in halves])
+            self._outbox.count_mark(Mark.SLICE_UNDECODABLE)
+            return replace(self._codec.count_slices([], start, stop), voter_count=1)
+
+    def _find_waiting_jobs(self, edge: Edge) -> list[_Job]:
+        if self._is_current:  # a push can be the first news of a task
+            for consumer, consumed_edge in self._graph.list_consumers(edge.task):
+                if consumed_edge == edge:
+                    self._get_job(consumer)
+        return self._waiting_jobs.get(edge, [])
+
+    def _add_input(self, edge: Edge, output: Output) -> None:
+        for job in self._waiting_jobs.pop(edge, []):
+            job.inputs[edge] = output
+            inputs = [item for item in job.inputs.values() if item is not None]
+            if len(inputs) == len(job.inputs):
+                job.inputs = {}
+                kind = None if job.task is None else self._graph.get_kind(job.task)
+                self._finish_job(job, combine_inputs(kind, inputs, self._settings))
+
+    def _finish_job(self, job: _Job, output: Output | None) -> None:
+        job.output = output
+        if job.task is None:
+            self._outbox.notify_progress()
+        elif job.task == self._graph.root:
+            self._clock.schedule_check(self._clock.now)  # for the proposer
+        elif self._is_current:
+            for consumer, edge in self._graph.list_consumers(job.task):
+                executors = self._graph.iterate_executors(consumer, self._epoch.height)
+                if (executor := self._detector.select_peer(executors)) is not None:
+                    job.subscribers[executor, edge] = 0
+        self._publish_output(job)
+
+    def _publish_output(self, job: _Job) -> None:
+        if job.output is None:
+            return
+        subscribers, job.subscribers = job.subscribers, {}
+        for (peer, edge), job_id in subscribers.items():
+            if peer == self._index:
+                if self._find_waiting_jobs(edge):
+                    self._add_input(edge, job.output.select_edge(edge))
+            # A request can cross the output in transit, so an early repeat is ignored.
+            elif self._retries.should_transmit(
+                (peer, edge, job_id), peer, self._timing.bulk_retry_delay_seconds
+            ):
+                output, heights = (
+                    job.output.select_edge(edge),
+                    (self._store.current_height, self._epoch.height),
+                )
+                self._outbox.send_message(peer, encode_output(output, edge, heights, self._codec))

@@ -1,0 +1,202 @@
+"""What this peer stores of one attempt's votes: fragments and closed sets."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from functools import cached_property
+from random import Random
+
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.fetch import Fetch, Fetches
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.reports import ClosedSetLost, VoteLost
+from tallynet.protocol.messages.tallying import (
+    ClosedSetReply,
+    ClosedSetRequest,
+    FragmentsReply,
+    FragmentsRequest,
+)
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import Admissions, CellState, VoteId
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
+
+# Background repair puts a fragment on one of this many peers. It is looked for on twice as many,
+# because peers that have joined or returned since then may come first.
+REPAIRER_CHOICE_COUNT = 3
+REPAIRER_SEARCH_DEPTH = 2 * REPAIRER_CHOICE_COUNT
+
+
+class VoteStore:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        disk: Disk,
+        random: Random,
+        history: History,
+        epoch: Epoch,
+    ) -> None:
+        self._environment = environment
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._disk = disk
+        self._random = random
+        self.epoch = epoch
+        self._on_change: Callable[[], None] = lambda: None
+        self._history = history
+        self._unsaved: list[Fragment] = []
+        self._closed_sets: dict[int, Admissions] = {}
+        self._fetches = Fetches()
+        self._report_time = self._clock.now  # the earliest for the next report of a loss
+
+    @property
+    def current_height(self) -> int:
+        return self._history.height
+
+    @cached_property
+    def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
+        """The data by (voter, vote id), then by fragment index."""
+        fragments: dict[tuple[int, VoteId], dict[int, bytes]] = {}
+        for _, row in sorted(self._disk.read_rows(Table.FRAGMENT, self.epoch.height).items()):
+            for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):
+                fragments.setdefault((voter, vote_id), {}).setdefault(fragment_index, data)
+        return fragments
+
+    def set_listener(self, on_change: Callable[[], None]) -> None:
+        """Call `on_change` after each addition of fragments or of a closed set."""
+        self._on_change = on_change
+
+    def close(self) -> None:
+        self.save_fragments()
+        self._on_change = lambda: None  # breaks a reference cycle, which frees memory at once
+
+    def get_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bytes | None:
+        data_by_index = self.fragments.get((voter, vote_id))
+        return None if data_by_index is None else data_by_index.get(fragment_index)
+
+    def add_fragments(self, fragments: list[Fragment]) -> None:
+        """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
+        cell = None
+        for voter, _, fragment_index, _ in fragments:
+            if cell is None or voter not in cell.voters:
+                cell = self.get_voter_cell(voter)
+            if fragment_index >= len(cell.holders):
+                raise RemoteProtocolError(
+                    f"fragment_index is {fragment_index}; the cell of peer {voter} has fewer"
+                )
+        for fragment in fragments:
+            data_by_index = self.fragments.setdefault(fragment[:2], {})
+            if fragment.fragment_index not in data_by_index:
+                data_by_index[fragment.fragment_index] = fragment.data
+                self._unsaved.append(fragment)
+        self._on_change()
+
+    def save_fragments(self) -> None:
+        """Write the new fragments as one row."""
+        if self._unsaved:
+            key = Key(Table.FRAGMENT, self.epoch.height, self._random.randbytes(8))
+            self._disk.write_row(key, encode_value(self._unsaved))
+            self._unsaved = []
+
+    def get_voter_cell(self, voter: int) -> Cell:
+        if (cell := self.epoch.layout.get_cell(voter)) is None:
+            raise RemoteProtocolError(f"peer {voter} is no voter at height {self.epoch.height}")
+        return cell
+
+    def get_closed_set(self, cell_index: int) -> Admissions | None:
+        if cell_index not in self._closed_sets:
+            if (row := self._disk.read_row(self._build_key(cell_index))) is None:
+                return None
+            self._closed_sets[cell_index] = decode_value(row, Admissions)
+        return self._closed_sets[cell_index]
+
+    def add_closed_set(self, cell_index: int, closed_set: Admissions) -> None:
+        if self.get_closed_set(cell_index) is None:
+            self._closed_sets[cell_index] = closed_set
+            self._disk.write_row(self._build_key(cell_index), encode_value(closed_set))
+            self._fetches.pop(cell_index, None)
+            self._outbox.notify_progress()
+            self._on_change()
+
+    def fetch_closed_set(self, cell: Cell) -> Admissions | None:
+        """Return the closed set of `cell`, or start fetching it and return None."""
+        if (closed_set := self.get_closed_set(cell.index)) is None:
+            self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
+        return closed_set
+
+    def report_loss(self, message: ClosedSetLost | VoteLost) -> None:
+        """Tell the proposer, unless the attempt has ended. It aborts if the reports continue.
+
+        Repeat the call on every tick while the loss lasts: one search can outlast a report.
+        """
+        height = self.epoch.height
+        if self._history.height != height:
+            return
+        proposer = self._detector.select_peer(self.epoch.layout.iterate_proposers(height))
+        if self._clock.now >= self._report_time:
+            self._report_time = self._clock.now + self._timing.retry_delay_seconds
+            is_vote = isinstance(message, VoteLost)
+            self._outbox.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
+            if proposer is not None:
+                self._outbox.send_message(proposer, message)
+
+    def iterate_repairers(self, cell: Cell) -> Iterator[int]:
+        """Yield the peers that can have fragments of `cell` from background repair."""
+        current = self._history.epoch
+        if self.epoch.round_number < current.round_number:
+            for fragment_index in range(len(cell.holders)):
+                repairers = current.layout.iterate_repairers(
+                    self.epoch.height, cell.index, fragment_index
+                )
+                yield from itertools.islice(repairers, REPAIRER_SEARCH_DEPTH)
+
+    def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
+        cell_index = request.cell_index
+        closed_set = self.get_closed_set(cell_index)
+        reply = ClosedSetReply(self._history.height, self.epoch.height, cell_index, closed_set)
+        self._outbox.send_message(sender, reply)
+
+    def handle_closed_set_reply(self, sender: int, reply: ClosedSetReply) -> None:
+        if (fetch := self._fetches.get(reply.cell_index)) is None:
+            return
+        if reply.closed_set is None:
+            fetch.handle_refusal(sender)
+            return
+        cell = self.epoch.layout.cells[reply.cell_index]
+        if any(self.get_voter_cell(voter) is not cell for voter in reply.closed_set):
+            raise RemoteProtocolError(f"the closed set of cell {cell.index} has a foreign voter")
+        self._outbox.count_mark(Mark.CLOSED_SET_FETCHED)
+        self.add_closed_set(cell.index, reply.closed_set)
+
+    def handle_fragments_request(self, sender: int, request: FragmentsRequest) -> None:
+        voter, vote_id = request.voter, request.vote_id
+        if vote_id is None:  # of two vectors, the one that may have been acknowledged is preferred
+            log = read_acceptor_state(self._disk, self.epoch.height, CELL_LOG).log
+            vote_id = CellState(log.entries).admissions.get(voter)
+        keys = [key for key in self.fragments if key[0] == voter and vote_id in (None, key[1])]
+        fragments = [Fragment(*key, *item) for key in keys for item in self.fragments[key].items()]
+        reply = FragmentsReply(self._history.height, self.epoch.height, voter, fragments)
+        self._outbox.send_message(sender, reply)
+
+    def check_timeouts(self) -> None:
+        self._fetches.check_timeouts()
+
+    def _create_fetch(self, cell: Cell) -> Fetch:
+        height = self.epoch.height
+        return Fetch(
+            self._environment,
+            self._detector,
+            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
+            lambda: ClosedSetRequest(self._history.height, height, cell.index),
+            lambda: self.report_loss(ClosedSetLost(height, cell.index)),
+        )
+
+    def _build_key(self, cell_index: int) -> Key:
+        return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))

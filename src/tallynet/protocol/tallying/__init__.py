@@ -1,1 +1,0 @@
-"""Step 4: a graph of tasks turns the cells' closed sets into labels."""
