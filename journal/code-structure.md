@@ -32,3 +32,22 @@ and 0.23, and passes on 0.24, which is the bound. msgspec up to 0.21 raises `Typ
 
 aiohttp stays, although only the dashboard and the multi-host load generator use it. No peer imports
 it, and without it the dashboard would need its own routing, static files and signal handling.
+
+## Layers in place of steps
+
+Grouping `protocol/` by the steps of a vote read well, but nine of its ten packages formed one import
+cycle, and 31 files took one mutable `Context`. It is now a stack of layers that `lint-imports` checks.
+
+| option for `Context` | verdict |
+| --- | --- |
+| keep it, with read-only properties | A reader still cannot tell what a component touches. |
+| a frozen `Environment` (identity, clock, outbox), and the detector, disk, generator and verifier as parameters | Chosen. Constructors are longer, and say exactly what a component can reach. |
+| `Clock.now` as a property | It is read on every message. `Clock` and `Outbox` are `typing.Protocol`s instead, so mypy refuses a write and the attribute stays plain. |
+
+Three components wrote another's fields (`VoteStore.on_change`, `DispersalTracker.announced`,
+`PendingChanges.registry`); each now calls a method. One timeout, `ping_timeout_seconds`, served eight
+files; its unrelated uses became 23 derived properties of `Timing` with the same values.
+
+Check: a SHA-256 over the virtual time, sender, receiver and encoded bytes of every frame, and over every
+written row, is equal before and after for seeds 0 to 199. So is the output of `simulate-fleet --peers 200
+--cpu-scale 0`, which covers the codec and the pacing. A text trace would have changed with each rename.

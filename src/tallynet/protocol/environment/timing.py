@@ -76,8 +76,8 @@ class Timing:
     def __post_init__(self) -> None:
         for names in _ASCENDING_SEQUENCES:
             for lower, higher in itertools.pairwise(f"{name}_seconds" for name in names):
-                if not (value := getattr(self, lower)) < (limit := getattr(self, higher)):
-                    raise ValueError(f"{lower} is {value}; expected below {higher}, {limit}")
+                if (value := getattr(self, lower)) > (limit := getattr(self, higher)):
+                    raise ValueError(f"{lower} is {value}; expected at most {higher}, {limit}")
 
     @property
     def watch_lease_seconds(self) -> float:
