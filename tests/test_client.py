@@ -107,4 +107,4 @@ def test_conversion_never_changes_a_vote(vote):
 def test_import_loads_no_server_library():
     program = "import sys, tallynet.client; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert not {"cryptography", "scipy", "sqlite3", "uvicorn"}.intersection(modules)
+    assert not {"cryptography", "scipy", "sqlite3", "h11"}.intersection(modules)

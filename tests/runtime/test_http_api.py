@@ -15,7 +15,6 @@ from prometheus_client.parser import text_string_to_metric_families
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tallynet.runtime.api.routes import Routes
-from tallynet.runtime.api.server import MAX_HEADER_BYTES
 from tests.cluster.support import wait_until
 from tests.runtime.processes import (
     CLASS_COUNT,
@@ -36,7 +35,7 @@ OPERATIONS = [
 PRINT_REQUEST_COUNT_ON_SIGNAL = """
 import asyncio, signal, sys
 def print_request_count(*_):
-    count = sum(task.get_coro().__name__ == "run_asgi" for task in asyncio.all_tasks())
+    count = sum(task.get_coro().__name__ == "_serve_requests" for task in asyncio.all_tasks())
     sys.stderr.write(f"requests={count}\\n")
 signal.signal(signal.SIGUSR1, print_request_count)
 """
@@ -144,6 +143,7 @@ def test_invalid_reads(peer):
         *(f"/v1/rounds/{text}" for text in ("0", "-1", "1.5", "x", "%C2%B2", "%ff", "9" * 5_000)),
         *(f"/v1/rounds/1?timeout={text}" for text in ("nan", "inf", "-1", "1e99", "x", "%00")),
         *(f"/v1/rounds/1/tally?{text}" for text in ("start=-1", "stop=201", "start=5&stop=4")),
+        "/v1/rounds/1/tally?start=1&start=2",
     ]
     expected_errors |= dict.fromkeys(invalid_targets, (400, "invalid_parameter"))
     for target, expected_error in expected_errors.items():
@@ -224,10 +224,17 @@ def test_signed_removal_takes_effect(prepare_network):
     wait_until(is_removed_after_next_round)
 
 
-def test_oversized_headers_are_refused(peer):
+def test_offer_of_http_2_is_ignored(peer):
+    headers = {"Connection": "Upgrade, HTTP2-Settings", "Upgrade": "h2c", "HTTP2-Settings": "AAEA"}
+    assert peer.send_request("PUT", "/v1/rounds/1/vote", generate_vote(0), **headers).status == 200
+
+
+def test_malformed_body_does_not_stop_the_peer(peer):
+    head = format_request("PUT", "/v1/rounds/2/vote")
     with peer.open_socket() as client:
-        client.sendall(b"GET /v1/status HTTP/1.1\r\nPadding: " + b"x" * MAX_HEADER_BYTES)
-        assert client.makefile("rb").readline().split()[1] == b"400"
+        client.sendall(head.replace(b"Content-Length: 0", b"Transfer-Encoding: chunked") + b"x\r\n")
+        assert b"invalid_body" in client.makefile("rb").read()
+    assert peer.get_status()["state"] == "ready"
 
 
 def test_vote_that_arrives_in_chunks_is_reassembled(peer):

@@ -7,20 +7,19 @@ cookie would not do: browsers send it to every port of a host. The API token sta
 import asyncio
 import hmac
 import secrets
-import socket
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
 import jinja2
-from aiohttp import web
-from aiohttp.typedefs import Handler
 
 from tallynet.client import Client, ClientError
 from tallynet.dashboard.snapshot import SnapshotReader
-from tallynet.errors import OperatorError
+from tallynet.runtime.api.connection import Handler
+from tallynet.runtime.api.exchange import Request, Response
+from tallynet.runtime.api.server import API_HOST, serve_http
 
-HOST = "127.0.0.1"
-_STATIC_DIRECTORY = Path(__file__).with_name("static")
+_STATIC_TYPES = {"static/refresh.js": "text/javascript", "static/style.css": "text/css"}
 _RESPONSE_HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; "
     "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
@@ -33,43 +32,48 @@ _RESPONSE_HEADERS = {
 
 def serve_dashboard(client: Client, port: int, report_url: Callable[[str], None]) -> None:
     """Serve until SIGTERM or SIGINT. With `port` 0, the operating system selects one."""
-    try:
-        listener = socket.create_server((HOST, port))
-    except OSError as error:
-        raise OperatorError(f"the dashboard cannot listen on {HOST}:{port}: {error}") from error
+    asyncio.run(_serve_until_signal(client, port, report_url))
+
+
+async def _serve_until_signal(client: Client, port: int, report_url: Callable[[str], None]) -> None:
+    is_stopping = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, is_stopping.set)
     secret = secrets.token_urlsafe(32)
-    url = f"http://{HOST}:{listener.getsockname()[1]}/{secret}/"
-    application = _create_application(SnapshotReader(client), secret)
-    # aiohttp calls `print` once it accepts requests. An access log would contain the secret.
-    web.run_app(application, sock=listener, access_log=None, print=lambda _: report_url(url))
+    handler = _create_handler(SnapshotReader(client), secret)
+    async with serve_http(handler, port, "the dashboard") as bound_port:
+        report_url(f"http://{API_HOST}:{bound_port}/{secret}/")
+        await is_stopping.wait()
 
 
-def _create_application(reader: SnapshotReader, secret: str) -> web.Application:
+def _create_handler(reader: SnapshotReader, secret: str) -> Handler:
     template = jinja2.Environment(
         loader=jinja2.PackageLoader("tallynet.dashboard"),
         autoescape=True,
         undefined=jinja2.StrictUndefined,
     ).get_template("page.html")
 
-    @web.middleware
-    async def check_secret(request: web.Request, handler: Handler) -> web.StreamResponse:
-        segment = request.path.removeprefix("/").partition("/")[0]
-        if not hmac.compare_digest(segment.encode(errors="replace"), secret.encode()):
-            raise web.HTTPForbidden(text="expected the URL that `tallynet dashboard` has printed")
-        return await handler(request)
-
-    async def render_page(_: web.Request) -> web.Response:
+    def render_page() -> str:
         try:
-            text = template.render(snapshot=await asyncio.to_thread(reader.read_snapshot))
+            return template.render(snapshot=reader.read_snapshot())
         except ClientError as error:
-            text = template.render(snapshot=None, error=error)
-        return web.Response(text=text, content_type="text/html")
+            return template.render(snapshot=None, error=error)
 
-    async def add_headers(_: web.Request, response: web.StreamResponse) -> None:
-        response.headers.update(_RESPONSE_HEADERS)
+    async def build_response(request: Request) -> Response:
+        segment, separator, name = request.path.removeprefix("/").partition("/")
+        if not hmac.compare_digest((segment + separator).encode(), f"{secret}/".encode()):
+            message = b"expected the URL that `tallynet dashboard` has printed"
+            return Response(message, "text/plain", 403)
+        if request.method not in ("GET", "HEAD"):
+            return Response(b"expected GET", "text/plain", 405, (("Allow", "GET, HEAD"),))
+        if name in _STATIC_TYPES:
+            return Response((Path(__file__).parent / name).read_bytes(), _STATIC_TYPES[name])
+        if name:
+            return Response(b"there is no such page", "text/plain", 404)
+        return Response((await asyncio.to_thread(render_page)).encode(), "text/html; charset=utf-8")
 
-    application = web.Application(middlewares=[check_secret])
-    application.router.add_get(f"/{secret}/", render_page)
-    application.router.add_static(f"/{secret}/static", _STATIC_DIRECTORY)
-    application.on_response_prepare.append(add_headers)
-    return application
+    async def handle_request(request: Request) -> Response:
+        response = await build_response(request)
+        return response._replace(headers=(*response.headers, *_RESPONSE_HEADERS.items()))
+
+    return handle_request

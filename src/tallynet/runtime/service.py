@@ -12,7 +12,7 @@ from typing import Any
 import uvloop
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.api.server import serve_api
+from tallynet.runtime.api.application import serve_api
 from tallynet.runtime.database import DatabaseDamagedError, Owner
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.driver import Driver

@@ -1,25 +1,22 @@
-"""One HTTP request and its response, on the ASGI interface."""
+"""One HTTP request and its response."""
 
-from collections.abc import Awaitable, Callable, Mapping
+import re
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, NamedTuple
-from urllib.parse import parse_qsl
+from urllib.parse import parse_qsl, unquote
 
 import msgspec
 
 from tallynet.runtime.api.bodies import JSON_TYPE, ErrorBody, ErrorDetail
 
 MAX_BODY_BYTES = 8 * 2**20  # a vote of 1,000,000 probes, or about 80,000 removals
-# The server does not decompress a body, and httptools skips the body of an upgrade request.
-_REFUSED_BODY_HEADERS = ("content-encoding", "upgrade")
+_ORIGIN = re.compile(r"\Ahttp://[^/?]*")  # of a target in absolute form
 
-Scope = Mapping[str, Any]
-Receive = Callable[[], Awaitable[Mapping[str, Any]]]
-Send = Callable[[dict[str, Any]], Awaitable[None]]
 Headers = tuple[tuple[str, str], ...]
 
 
 class Response(NamedTuple):
-    body: bytes
+    body: bytes | memoryview
     content_type: str
     status: int = 200
     headers: Headers = ()
@@ -40,40 +37,37 @@ class ApiError(Exception):
 
 
 class Request:
-    def __init__(self, scope: Scope, receive: Receive) -> None:
-        self.method: str = scope["method"]
-        self.path: str = scope["path"]
+    def __init__(
+        self,
+        method: bytes,
+        target: bytes,
+        headers: Iterable[tuple[bytes, bytes]],
+        read_body: Callable[[], Awaitable[bytes]],
+        connection_state: dict[str, Any],
+    ) -> None:
+        path, _, query = _ORIGIN.sub("", target.decode()).partition("?")
+        self.method = method.decode()
+        self.path = unquote(path)
         self.path_parameters: dict[str, str] = {}  # set by the router
-        self.query = dict(
-            parse_qsl(scope["query_string"].decode("latin-1"), keep_blank_values=True)
-        )
-        self.headers: dict[bytes, bytes] = dict(scope["headers"])  # the names are in lower case
-        self._receive = receive
+        self.query: dict[str, str] = {}
+        self.headers = dict(headers)  # the names are in lower case
+        self.connection_state = connection_state  # shared by the requests of one TCP connection
+        self._read_body = read_body
+        for name, value in parse_qsl(query, keep_blank_values=True):
+            if self.query.setdefault(name, value) != value:
+                raise ApiError(400, "invalid_parameter", f"{name[:40]!r} has two values")
 
     async def read_body(self) -> bytes:
-        for name in _REFUSED_BODY_HEADERS:
-            if name.encode() in self.headers:
-                message = f"the header {name!r} is not supported in a request with a body"
-                raise ApiError(400, "invalid_body", message)
-        body = bytearray()
-        while (event := await self._receive())["type"] == "http.request":
-            body += event["body"]
-            if len(body) > MAX_BODY_BYTES:
-                raise ApiError(413, "body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
-            if not event["more_body"]:
-                return bytes(body)
-        raise ApiError(400, "invalid_body", "the body is incomplete")
+        if self.headers.get(b"content-encoding", b"identity").lower() != b"identity":
+            raise ApiError(400, "invalid_body", "the header 'Content-Encoding' is not supported")
+        check_body_size(int(self.headers.get(b"content-length", 0)))
+        return await self._read_body()
+
+
+def check_body_size(byte_count: int) -> None:
+    if byte_count > MAX_BODY_BYTES:
+        raise ApiError(413, "body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes")
 
 
 def build_json_response(document: object, status: int = 200) -> Response:
     return Response(msgspec.json.encode(document), JSON_TYPE, status)
-
-
-async def send_response(send: Send, response: Response) -> None:
-    headers = [
-        (b"content-type", response.content_type.encode()),
-        (b"content-length", b"%d" % len(response.body)),
-        *((name.encode(), value.encode()) for name, value in response.headers),
-    ]
-    await send({"type": "http.response.start", "status": response.status, "headers": headers})
-    await send({"type": "http.response.body", "body": response.body})

@@ -1,0 +1,28 @@
+"""Connects the HTTP server to the routes of one `Driver`."""
+
+from contextlib import AbstractAsyncContextManager
+
+from tallynet.runtime.api.exchange import Request, Response
+from tallynet.runtime.api.router import Router
+from tallynet.runtime.api.routes import Routes
+from tallynet.runtime.api.server import serve_http
+from tallynet.runtime.driver import Driver
+
+
+def serve_api(driver: Driver) -> AbstractAsyncContextManager[int]:
+    config = driver.directory.config
+    router = Router(Routes(driver).list_routes(), config.api_token)
+
+    async def handle_request(request: Request) -> Response:
+        try:
+            if not driver.stopped.done():
+                response = await router.handle_request(request)
+                if not driver.stopped.done():
+                    return response
+        except Exception as error:
+            driver.stop(error)
+        # The `Peer` has failed or is stopping, so no answer can be trusted, and every status
+        # promises something. The client sees a closed connection, as after a crash.
+        raise ConnectionAbortedError
+
+    return serve_http(handle_request, config.api_port, "the HTTP API")

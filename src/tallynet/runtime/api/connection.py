@@ -1,0 +1,208 @@
+"""One HTTP/1.1 connection: h11 parses and frames, and this module does the I/O."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from typing import Any, cast
+
+import h11
+
+from tallynet.runtime.api.exchange import ApiError, Request, Response, check_body_size
+from tallynet.runtime.tasks import start_background_task
+
+MAX_HEADER_BYTES = 65_536
+# Above this sum of the large bodies in transfer, the longest stalled clients are disconnected.
+MAX_TRANSFER_BYTES = 128 * 2**20
+IDLE_TIMEOUT_SECONDS = 3_600
+_CHUNK_BYTES = 256 * 2**10
+
+# A handler that raises `ConnectionError` closes the connection with no answer.
+Handler = Callable[[Request], Awaitable[Response]]
+_Buffer = bytes | bytearray | memoryview
+
+
+class ConnectionGroup:
+    """The connections of one server, and the memory that their clients hold."""
+
+    def __init__(self) -> None:
+        self.connections: set[Connection] = set()
+        self._bodies: dict[Connection, _Buffer] = {}  # in the order of their latest progress
+
+    def record_progress(self, connection: "Connection", body: _Buffer) -> None:
+        """A body that several connections send counts once."""
+        if len(body) <= _CHUNK_BYTES:
+            return
+        self.release_body(connection)
+        self._bodies[connection] = body
+        sizes: dict[int, int] = {}
+        total_bytes = 0
+        for other, other_body in reversed(list(self._bodies.items())):
+            if id(other_body) in sizes:
+                continue
+            if sizes and total_bytes + len(other_body) > MAX_TRANSFER_BYTES:
+                self.release_body(other)
+                other.abort_transport()
+            else:
+                sizes[id(other_body)] = len(other_body)
+                total_bytes += len(other_body)
+
+    def release_body(self, connection: "Connection") -> None:
+        self._bodies.pop(connection, None)
+
+
+class Connection(asyncio.Protocol):
+    """Serves requests in order. The loss of the connection cancels the current one."""
+
+    def __init__(self, handle_request: Handler, group: ConnectionGroup) -> None:
+        self._handle_request = handle_request
+        self._group = group
+        self._http = h11.Connection(h11.SERVER, MAX_HEADER_BYTES)
+        self._state: dict[str, Any] = {}
+        self._unparsed_bytes = 0  # received since h11 last needed data
+        self._is_closing = False
+        self._has_input = asyncio.Event()
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._group.connections.add(self)
+        self.task = start_background_task(self._serve_requests())
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._group.connections.discard(self)
+        self._group.release_body(self)
+        self.task.cancel()
+        del self.task  # its traceback refers to this object, and to the body of a response
+
+    def data_received(self, data: bytes) -> None:
+        if self._is_closing:
+            return
+        self._http.receive_data(data)
+        self._unparsed_bytes += len(data)
+        if self._unparsed_bytes > _CHUNK_BYTES:
+            self._transport.pause_reading()
+        self._has_input.set()
+
+    def pause_writing(self) -> None:
+        self._is_writable.clear()
+
+    def resume_writing(self) -> None:
+        self._is_writable.set()
+
+    def abort_transport(self) -> None:
+        self._transport.abort()
+
+    async def _serve_requests(self) -> None:
+        try:
+            while await self._serve_request():
+                self._http.start_next_cycle()
+            # Closing with unread input would reset the connection, and discard the response.
+            self._is_closing = True
+            if not self._transport.is_closing():
+                self._transport.write_eof()
+                self._transport.resume_reading()
+                await asyncio.sleep(IDLE_TIMEOUT_SECONDS)
+        except (ConnectionError, TimeoutError):
+            pass
+        finally:
+            self._transport.abort()
+
+    async def _serve_request(self) -> bool:
+        """Return whether the connection can carry another request."""
+        head = None
+        try:
+            head = await self._receive_head()
+            request = Request(head.method, head.target, head.headers, self._read_body, self._state)
+            response = await self._handle_request(request)
+        except ApiError as error:
+            response = error.build_response()
+        except h11.RemoteProtocolError as error:
+            response = _build_protocol_error(error).build_response()
+        self._skip_received_body()
+        await self._send_response(response, has_body=head is None or head.method != b"HEAD")
+        return self._http.our_state is h11.DONE
+
+    async def _receive_head(self) -> h11.Request:
+        """h11 limits only an incomplete head, so one that arrives in a single read is measured."""
+        received_bytes = len(self._http.trailing_data[0])
+        while (event := self._http.next_event()) is h11.NEED_DATA:
+            received_bytes += await self._receive_input()
+        if received_bytes - len(self._http.trailing_data[0]) > MAX_HEADER_BYTES:
+            raise h11.RemoteProtocolError("", HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE)
+        return cast(h11.Request, event)
+
+    async def _receive_input(self) -> int:
+        """Wait for input, and return its size."""
+        self._unparsed_bytes = 0
+        self._has_input.clear()
+        self._check_open()
+        self._transport.resume_reading()
+        async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+            await self._has_input.wait()
+        return self._unparsed_bytes
+
+    async def _read_body(self) -> bytes:
+        """Raise only `ApiError`: to its caller, any other exception is an internal error."""
+        body = bytearray()
+        try:
+            if self._http.they_are_waiting_for_100_continue:
+                self._write_events(h11.InformationalResponse(status_code=100, headers=[]))
+            while not isinstance(event := self._http.next_event(), h11.EndOfMessage):
+                if isinstance(event, h11.Data):
+                    body += event.data
+                    check_body_size(len(body))
+                else:
+                    self._group.record_progress(self, body)
+                    await self._receive_input()
+        except (h11.RemoteProtocolError, ConnectionError, TimeoutError) as error:
+            raise ApiError(400, "invalid_body", "the body is malformed or incomplete") from error
+        finally:
+            self._group.release_body(self)
+        return bytes(body)
+
+    def _skip_received_body(self) -> None:
+        with contextlib.suppress(h11.RemoteProtocolError):
+            while self._http.their_state is h11.SEND_BODY:
+                if self._http.next_event() is h11.NEED_DATA:
+                    return
+
+    async def _send_response(self, response: Response, has_body: bool) -> None:
+        headers = [
+            ("content-type", response.content_type),
+            ("content-length", str(len(response.body))),
+            *response.headers,
+        ]
+        if self._http.their_state in (h11.SEND_BODY, h11.ERROR):
+            headers.append(("connection", "close"))
+        status = HTTPStatus(response.status)
+        events: list[h11.Event] = [
+            h11.Response(status_code=status, reason=status.phrase, headers=headers)
+        ]
+        body = memoryview(response.body if has_body else b"")
+        for offset in range(0, len(body) or 1, _CHUNK_BYTES):
+            events.append(h11.Data(bytes(body[offset : offset + _CHUNK_BYTES])))
+            self._write_events(*events)
+            events.clear()
+            if not self._is_writable.is_set():
+                self._group.record_progress(self, response.body)
+                async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
+                    await self._is_writable.wait()
+        self._http.send(h11.EndOfMessage())  # no bytes: the response states its length
+        self._group.release_body(self)
+
+    def _write_events(self, *events: h11.Event) -> None:
+        self._check_open()
+        self._transport.write(b"".join(self._http.send(event) or b"" for event in events))
+
+    def _check_open(self) -> None:
+        if self._transport.is_closing():
+            raise ConnectionResetError
+
+
+def _build_protocol_error(error: h11.RemoteProtocolError) -> ApiError:
+    """h11's own message is not used, because it can quote a line with the token."""
+    if error.error_status_hint == HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE:
+        return ApiError(400, "invalid_request", f"the headers exceed {MAX_HEADER_BYTES} bytes")
+    return ApiError(400, "invalid_request", "the request is not valid HTTP/1.1")

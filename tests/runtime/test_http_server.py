@@ -1,0 +1,97 @@
+"""The HTTP server with a small handler, and clients that write to the socket themselves."""
+
+import asyncio
+import contextlib
+import re
+
+import pytest
+
+from tallynet.runtime.api.connection import MAX_HEADER_BYTES
+from tallynet.runtime.api.exchange import Response
+from tallynet.runtime.api.server import API_HOST, serve_http
+from tests.runtime.support import run_async
+
+BODY_BYTES = 24 * 2**20  # above the kernel's socket buffers
+SHARED_BODY = bytes(BODY_BYTES)
+
+
+async def handle_request(request):
+    if request.path in ("/shared", "/private"):
+        return Response(SHARED_BODY if request.path == "/shared" else bytes(BODY_BYTES), "a/b")
+    state = request.connection_state
+    state["count"] = state.get("count", 0) + 1
+    body = await request.read_body() if request.method == "PUT" else b""
+    return Response(b"<%d %s>" % (state["count"], body), "text/plain")
+
+
+@contextlib.asynccontextmanager
+async def run_server():
+    """Yield a function that opens a connection and sends bytes."""
+    async with serve_http(handle_request, 0, "the test") as port:
+        with contextlib.ExitStack() as stack:
+
+            async def send_bytes(data):
+                reader, writer = await asyncio.open_connection(API_HOST, port)
+                stack.callback(writer.close)
+                writer.write(data)
+                return reader, writer
+
+            yield send_bytes
+
+
+def format_head(start=b"GET /", header=b"Connection: close"):
+    return b"%s HTTP/1.1\r\nHost: localhost\r\n%s\r\n\r\n" % (start, header)
+
+
+@pytest.mark.parametrize("excess_bytes", [0, 1, 36_000, 3_000_000])
+@run_async
+async def test_header_limit_is_exact(excess_bytes):
+    padding = b" " * (MAX_HEADER_BYTES - len(format_head()) + excess_bytes)
+    async with run_server() as send_bytes:
+        reader, _ = await send_bytes(format_head(header=b"Connection: close" + padding))
+        response = await reader.read()
+    assert response.startswith(b"HTTP/1.1 400" if excess_bytes else b"HTTP/1.1 200")
+    assert (b"the headers exceed 65536 bytes" in response) == bool(excess_bytes)
+
+
+@run_async
+async def test_pipelined_requests_share_the_state_of_their_connection():
+    data = format_head(b"HEAD /", b"A: b") + format_head(b"PUT /", b"Content-Length: 2") + b"ab"
+    data += format_head(b"GET http://localhost/", b"Content-Length: 1") + b"c" + format_head()
+    async with run_server() as send_bytes:
+        for _ in range(2):
+            response = await (await send_bytes(data))[0].read()
+            assert re.findall(rb"<.*?>", response) == [b"<2 ab>", b"<3 >", b"<4 >"]
+
+
+@run_async
+async def test_body_is_requested_only_if_its_length_is_acceptable():
+    head = format_head(b"PUT /", b"Expect: 100-continue\r\nContent-Length: %d")
+    async with run_server() as send_bytes:
+        reader, writer = await send_bytes(head % 1)
+        assert (await reader.readline()).startswith(b"HTTP/1.1 100")
+        writer.write(b"a")
+        await reader.readuntil(b"<1 a>")
+        reader, _ = await send_bytes(head % 10**10)
+        assert (await reader.read()).startswith(b"HTTP/1.1 413")
+
+
+@pytest.mark.parametrize("data", [b"\x16\x03\x01", b"GET /\xff HTTP/1.1\r\n\r\n", b"GET /\r\n\r\n"])
+@run_async
+async def test_malformed_request_gets_a_json_error(data):
+    async with run_server() as send_bytes:
+        assert b'"code":"invalid_request"' in await (await send_bytes(data))[0].read()
+
+
+@pytest.mark.parametrize(("path", "expected_count"), [(b"/shared", 8), (b"/private", 5)])
+@run_async
+async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count):
+    async with run_server() as send_bytes:
+        readers, complete_count = [], 0
+        for _ in range(8):
+            readers.append((await send_bytes(format_head(b"GET " + path)))[0])
+            await readers[-1].readuntil(b"\r\n\r\n")
+        for reader in readers:
+            with contextlib.suppress(ConnectionError):
+                complete_count += len(await reader.read()) == BODY_BYTES
+    assert complete_count == expected_count
