@@ -8,6 +8,7 @@ import pytest
 from tallynet.cluster.launcher import start_cluster
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_test_cluster, reserve_ports
 from tests.runtime.support import PORT_RESERVATIONS
+from tests.shell import open_shell
 
 
 @pytest.fixture(autouse=True)
@@ -21,6 +22,13 @@ def free_ports():
     """Consecutive loopback ports that no other test uses."""
     with reserve_ports() as ports:
         yield ports
+
+
+@pytest.fixture
+def run_script(tmp_path, free_ports):
+    """A function that runs shell commands in `tmp_path` and returns their standard output."""
+    with open_shell(tmp_path, free_ports) as run_shell_script:
+        yield run_shell_script
 
 
 @pytest.fixture(params=[signal.SIGINT, signal.SIGTERM], ids=lambda number: number.name)
