@@ -26,13 +26,15 @@ def compute_plurality(votes: Sequence[Vector]) -> Vector:
     return np.array(labels, np.int32)
 
 
-def check_round(clients: Mapping[int, ClientRound], participants: Sequence[int]) -> None:
-    """Raise `ViolationError` for wrong labels, or an acknowledged vote that is not counted."""
+def check_round(
+    clients: Mapping[int, ClientRound], participants: Sequence[int], attempt: int
+) -> None:
+    """Raise `ViolationError` for wrong labels, or a vote of `attempt` that is not counted."""
     expected_labels = compute_plurality([clients[peer].vote.vector for peer in participants])
     counted = set(participants)
     verified_ids = set()
     for peer, client in clients.items():
-        if client.acknowledgement_time is not None and peer not in counted:
+        if client.acknowledged_attempt == attempt and peer not in counted:
             raise ViolationError("acknowledgement", f"the vote of peer {peer} is not counted")
         if client.labels is not None and id(client.labels) not in verified_ids:
             if not np.array_equal(client.labels, expected_labels):

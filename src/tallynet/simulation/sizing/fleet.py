@@ -4,20 +4,19 @@ import gc
 from collections.abc import Callable
 from random import Random
 
-import numpy as np
-
 from tallynet.protocol.genesis import Genesis
-from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation.scenario import build_member
+from tallynet.simulation.sizing import schedule
 from tallynet.simulation.sizing.checks import check_round
 from tallynet.simulation.sizing.cpu import CpuMeter
-from tallynet.simulation.sizing.device import Device, Environment
+from tallynet.simulation.sizing.device import ClientRound, Device, Environment
+from tallynet.simulation.sizing.injector import Injector
 from tallynet.simulation.sizing.link import Link
-from tallynet.simulation.sizing.model import FleetModel, LinkClass, VoteGenerator
-from tallynet.simulation.sizing.report import RoundReport, build_report
+from tallynet.simulation.sizing.model import FleetModel, VoteGenerator
+from tallynet.simulation.sizing.report import Observation, RoundReport, build_report
 from tallynet.simulation.sizing.scheduler import BucketScheduler
 from tallynet.simulation.sizing.sharing import share_results
+from tallynet.simulation.sizing.trace import Tracer
 from tallynet.simulation.sizing.transport import Wire
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.vector import compute_vector_digest
@@ -29,118 +28,155 @@ _CONDITION_INTERVAL_SECONDS = 0.1
 
 
 def simulate_fleet(
-    model: FleetModel, generate_vote: VoteGenerator, on_report: Callable[[RoundReport], None]
+    model: FleetModel,
+    generate_vote: VoteGenerator,
+    on_report: Callable[[RoundReport], None],
+    tracer: Tracer | None = None,
 ) -> None:
     """Call `on_report` after each round. Raise `ViolationError` if a round is wrong or stalls."""
     meter, was_collecting = CpuMeter(), gc.isenabled()
     gc.disable()  # a collection traverses all peers, and would be charged to the one that runs
     try:
         with share_results(meter):
-            fleet = _Fleet(model, meter, generate_vote)
+            fleet = _Fleet(model, meter, generate_vote, tracer)
             for round_number in range(1, model.round_count + 1):
-                on_report(fleet.run_round(round_number, lost_count=0))
-            if model.loss_percent:
-                lost_count = model.peer_count * model.loss_percent // 100
-                on_report(fleet.run_round(model.round_count + 1, lost_count))
+                on_report(fleet.run_round(round_number))
     finally:
         if was_collecting:
             gc.enable()
 
 
-def assign_links(model: FleetModel, random: Random) -> list[LinkClass]:
-    """Return each peer's link, with the classes in proportion to their weights."""
-    bounds = np.cumsum([link.weight for link in model.links])
-    quantiles = (np.arange(model.peer_count) + 0.5) / model.peer_count
-    links = [model.links[index] for index in bounds.searchsorted(quantiles * bounds[-1])]
-    random.shuffle(links)
-    return links
-
-
 class _Fleet:
-    def __init__(self, model: FleetModel, meter: CpuMeter, generate_vote: VoteGenerator) -> None:
+    def __init__(
+        self,
+        model: FleetModel,
+        meter: CpuMeter,
+        generate_vote: VoteGenerator,
+        tracer: Tracer | None,
+    ) -> None:
         self._model = model
         self._generate_vote = generate_vote
+        # The schedule has its own generator, so that it is the same for any protocol.
         self._random = random = Random(model.seed)
         self._scheduler = BucketScheduler()
-        self._wire = Wire(self._scheduler, model.is_loss_silent)
-        self._acknowledged_count = self._voter_count = 0
-        self._victims: list[Device] = []  # still to be lost in this round
-        links = assign_links(model, random)
-        members = tuple(build_member(index, link.uplink_kbps) for index, link in enumerate(links))
-        genesis = Genesis(model.settings, b"", members)
-        self._environment = Environment(model, genesis, self._wire, meter, self._count_vote)
+        wire = Wire(self._scheduler, Random(f"wire {model.seed}"), model.packet_loss_percent / 100)
+        links = schedule.assign_links(model, random)
+        genesis = Genesis(model.settings, b"", schedule.build_members(model, links, random))
+        self._environment = Environment(model, genesis, wire, meter, self._count_answer, tracer)
         self._devices = [
             Device(self._environment, member, Link(link), random.getrandbits(128))
-            for member, link in zip(members, links, strict=True)
+            for member, link in zip(genesis.members, links, strict=True)
         ]
-        self._wire.transports = [device.transport for device in self._devices]
+        wire.transports = [device.transport for device in self._devices]
+        self._injector = Injector(self._scheduler, self._devices)
+        self._offline_peers: set[int] = set()
+        self._clients: dict[int, ClientRound] = {}
+        self._unanswered: set[int] = set()
+        self._acknowledged_count = 0
         self._wait_for_devices(lambda device: device.peer.is_ready, "the start-up")
+        self._scheduler.advance_time(IDLE_SECONDS)
 
-    def run_round(self, round_number: int, lost_count: int) -> RoundReport:
-        self._release_memory(round_number)
-        pool_size = min(self._model.vote_pool_size, self._model.peer_count)
-        vectors = [self._generate_vote(round_number, index) for index in range(pool_size)]
-        votes = [Vote(vector, compute_vector_digest(vector)) for vector in vectors]
-        self._wire.traffic.clear()
+    def run_round(self, round_number: int) -> RoundReport:
+        model, injector, scheduler = self._model, self._injector, self._scheduler
+        self._release_memory()
         for device in self._devices:
             device.cpu_seconds = 0.0
             device.transport.reset_counters()
-        voters = self._apply_churn(round_number)
-        self._victims = self._random.sample(voters, lost_count)
-        self._acknowledged_count, self._voter_count = 0, len(voters)
-        start_time = self._scheduler.now
-        clients = {
-            device: device.submit_vote(round_number, votes[device.index % pool_size])
-            for device in voters
-        }
-        self._wait_for_devices(lambda d: clients[d].labels is not None, f"round {round_number}")
+        scheduler.advance_time(dict(model.round_delays).get(round_number, 0.0))
+        self._apply_churn(round_number)
+        start_time = scheduler.now
+        self._start_round(round_number)
+        clients = self._clients
+        self._wait_for_devices(
+            lambda device: clients[device.index].labels is not None,
+            f"round {round_number}",
+            TIMEOUT_SECONDS + model.voting_seconds,
+        )
+        injector.trigger_faults(100)
+        observation = Observation(
+            start_time,
+            scheduler.now,
+            injector.last_recovery_time,
+            clients,
+            set(injector.disturbed),
+            injector.affected | injector.isolated,
+        )
+        scheduler.advance_time(IDLE_SECONDS)
 
-        survivors = {d: client for d, client in clients.items() if d.transport.is_running}
-        record = next(iter(survivors)).peer.get_record(round_number)
+        reader = next(peer for peer, client in clients.items() if client.labels is not None)
+        record = self._devices[reader].peer.get_record(round_number)
         assert record is not None
-        check_round({d.index: client for d, client in clients.items()}, record.participants)
-        return build_report(record, survivors, self._wire.traffic, start_time)
+        check_round(clients, record.participants, record.attempt)
+        present = [self._devices[peer] for peer in clients if peer not in injector.lost]
+        milestones = self._environment.milestones.get_times(round_number, record.height)
+        return build_report(record, observation, present, milestones)
 
-    def _apply_churn(self, round_number: int) -> list[Device]:
-        """Exchange the sleeping devices, and return the others once they have caught up."""
+    def _start_round(self, round_number: int) -> None:
+        model, injector, now = self._model, self._injector, self._scheduler.now
+        pool_size = min(model.vote_pool_size, model.peer_count)
+        vectors = [self._generate_vote(round_number, index) for index in range(pool_size)]
+        votes = [Vote(vector, compute_vector_digest(vector)) for vector in vectors]
+        voters = sorted(set(range(model.peer_count)) - self._offline_peers - injector.lost)
+        times = schedule.draw_submit_times(model, voters, self._random)
+        faults = schedule.draw_faults(model, round_number, times, injector.isolated, self._random)
+        injector.start_round(faults)
+        self._clients = {
+            peer: ClientRound(round_number, votes[peer % pool_size], now + offset)
+            for peer, offset in times.items()
+        }
+        self._unanswered, self._acknowledged_count = set(voters), 0
+        if (tracer := self._environment.tracer) is not None:
+            tracer.round_number, tracer.origin_time = round_number, now + model.voting_seconds
+        for peer, client in self._clients.items():
+            self._devices[peer].start_round(client)
+
+    def _apply_churn(self, round_number: int) -> None:
+        """Exchange the sleeping devices, and wait until the others have caught up."""
         if count := int(self._model.peer_count * self._model.churn_percent / 100):
-            offline_devices = set(self._random.sample(self._devices, count))
-            for device in self._devices:
-                if device in offline_devices and device.transport.is_running:
-                    device.transport.stop()
-                elif device not in offline_devices and not device.transport.is_running:
-                    device.resume()
+            candidates = sorted(set(range(self._model.peer_count)) - self._injector.affected)
+            previous = self._offline_peers
+            self._offline_peers = set(self._random.sample(candidates, count))
+            for peer in sorted(self._offline_peers - previous):
+                self._devices[peer].stop_process(self._model.is_churn_silent)
+            for peer in sorted(previous - self._offline_peers):
+                self._devices[peer].resume_process()
             self._wait_for_devices(
                 lambda device: device.peer.last_final_round == round_number - 1, "the catch-up"
             )
-        return [device for device in self._devices if device.transport.is_running]
+            self._scheduler.advance_time(IDLE_SECONDS)
 
-    def _count_vote(self) -> None:
-        self._acknowledged_count += 1
-        percent = self._model.loss_acknowledged_percent
-        if 100 * self._acknowledged_count >= percent * self._voter_count:
-            while self._victims:
-                self._victims.pop().transport.stop()
+    def _count_answer(self, peer: int, client: ClientRound) -> None:
+        """100% is reached once every peer without a fault has an answer."""
+        if self._clients.get(peer) is client:
+            self._unanswered.discard(peer)
+            self._acknowledged_count += client.acknowledgement_time is not None
+            is_complete = self._unanswered <= self._injector.affected
+            percent = 100 * self._acknowledged_count / len(self._clients)
+            self._injector.trigger_faults(100 if is_complete else percent)
 
-    def _wait_for_devices(self, is_done: Callable[[Device], bool], description: str) -> None:
-        """Run until every running device is done, and then for `IDLE_SECONDS`."""
-        deadline = self._scheduler.now + TIMEOUT_SECONDS
-        for device in self._devices:
-            while device.transport.is_running and not is_done(device):
-                if self._scheduler.now >= deadline:
-                    raise ViolationError(
-                        "liveness",
-                        f"{description} has not ended after {TIMEOUT_SECONDS:g} simulated seconds;"
-                        f" peer {device.index}: {device.peer.get_status().progress.reason}",
-                    )
-                self._scheduler.advance_time(_CONDITION_INTERVAL_SECONDS)
-        self._scheduler.advance_time(IDLE_SECONDS)
+    def _wait_for_devices(
+        self, is_done: Callable[[Device], bool], description: str, timeout: float = TIMEOUT_SECONDS
+    ) -> None:
+        """Run until some device is done, and every one that is awake and has no fault."""
+        deadline = self._scheduler.now + timeout
+        absent = self._offline_peers | self._injector.lost
+        pending = [device for device in self._devices if device.index not in absent]
+        device_count = len(pending)
+        while True:
+            self._scheduler.advance_time(_CONDITION_INTERVAL_SECONDS)
+            pending = [device for device in pending if not is_done(device)]
+            late = next((d for d in pending if d.index not in self._injector.affected), None)
+            if late is None and len(pending) < device_count:
+                return
+            if self._scheduler.now >= deadline:
+                late = late or pending[0]
+                raise ViolationError(
+                    "liveness",
+                    f"{description} has not ended after {timeout:g} simulated seconds;"
+                    f" peer {late.index}: {late.peer.get_status().progress.reason}",
+                )
 
-    def _release_memory(self, round_number: int) -> None:
-        """Drop what only a read of an old tally needs, and the earlier rounds' shared results."""
-        for device in self._devices:
-            truncations = {Table.FRAGMENT: device.storage.get_height(), Table.VOTE: round_number}
-            device.storage.apply_batch(WriteBatch({}, truncations))
+    def _release_memory(self) -> None:
         self._environment.shared_rows.clear()
         self._environment.meter.clear_round_caches()
         gc.collect()

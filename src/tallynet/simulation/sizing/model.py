@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from tallynet.protocol.genesis import Settings
 from tallynet.tally.vector import Vector
@@ -26,6 +26,20 @@ MOBILE_LINKS = (
     LinkClass(30, 5_000, 20_000, 10),
 )
 
+# `kill` ends the process and resets its connections; `vanish` does so without a reset. Both restart
+# it afterwards. `partition` drops every packet between the affected peers and all others.
+Action = Literal["kill", "vanish", "partition"]
+# The registered uplink rates: the real ones, those of other peers, or none.
+Hints = Literal["exact", "wrong", "none"]
+
+
+class MassFault(NamedTuple):
+    round_number: int
+    action: Action
+    peer_percent: float
+    acknowledged_percent: int  # the share of acknowledged votes that triggers it; 0: the start
+    duration_seconds: float  # infinite if it is never undone
+
 
 @dataclass(frozen=True, kw_only=True)
 class FleetModel:
@@ -33,14 +47,22 @@ class FleetModel:
     settings: Settings = field(default_factory=Settings)
     links: tuple[LinkClass, ...] = MOBILE_LINKS
     seed: int = 0
-    round_count: int = 2  # without a loss
+    round_count: int = 2
     vote_pool_size: int = 2_048  # peer i submits vote i modulo this size
     sync_seconds: float = 0.005
     # Multiplies every CPU time. With 0, the seed determines the whole run.
     cpu_scale: float = 1.0
-    # The share of the peers that sleeps through each round. Every round draws other peers.
-    churn_percent: float = 0.0
-    # If positive, one more round follows, in which this share of the peers is lost.
-    loss_percent: int = 0
-    loss_acknowledged_percent: int = 50  # the share of acknowledged votes that triggers the loss
-    is_loss_silent: bool = False  # whether the lost peers leave their connections open
+    outbound_only_percent: float = 0.0
+    packet_loss_percent: float = 0.0  # on each link, in each direction
+    hints: Hints = "exact"
+    # The time from a round's start to its last submit. With 0, all peers submit at once.
+    voting_seconds: float = 0.0
+    submit_distribution: Literal["lognormal", "uniform"] = "lognormal"
+    round_delays: tuple[tuple[int, float], ...] = ()  # (round number, seconds before its start)
+    # Shares of the peers that fail in every round. Each round draws other peers; see `schedule`.
+    restart_percent: float = 0.0
+    early_dropout_percent: float = 0.0
+    late_dropout_percent: float = 0.0
+    churn_percent: float = 0.0  # asleep for the whole round
+    is_churn_silent: bool = False  # whether sleeping peers leave their connections open
+    mass_faults: tuple[MassFault, ...] = ()
