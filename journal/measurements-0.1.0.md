@@ -193,6 +193,30 @@ Bytes are up to 15% too low. **Times are a lower bound**, confirmed only up to 3
 processes shared 32 cores with the load generator, while each simulated peer has its own. For devices
 that are slower than the host, raise `--cpu-scale`.
 
+### Model
+
+| part | model | not modelled |
+| --- | --- | --- |
+| links | one FIFO queue in each direction; a packet is delayed by both access links | queue limits, packet loss, fairness between connections, NAT |
+| TCP | 52 B of headers per segment of 1,448 B; one ACK per two segments of a frame; slow start from 10 segments | retransmissions, congestion avoidance |
+| Noise | the real encoding of each frame, plus 18 B per record; a handshake takes 2 round trips and 719 B | |
+| connections | opened as in the runtime; above 400, the longest idle ones are closed | the cost of closing |
+| failures | a reset after one link delay; with `--silent`, 4 s for a dial and 15 s for unacknowledged data | restarts, partitions |
+| CPU | one core per peer. Protocol code and message encoding are timed as they run. The runtime adds 40 µs per wake-up, 25 µs per frame on each side, 0.4 ms per commit, 0.75 ms per handshake and 1 ms per HTTP request. | message decoding, garbage collection, training |
+| disk | a constant fsync time | throughput |
+
+These approximations make a large fleet fit one process:
+
+- **Votes come from a pool.** Peer *i* submits vote *i* modulo `--vote-pool`. A partial tally of
+  more voters than that has too few distinct entries, so its bytes are understated.
+- **Pure functions run once.** Peers share the results of the vote codec, the erasure encoder,
+  digests, the encoded proposal, the layout and the task graph. Each peer is charged the time of the first call. Tallies
+  are counted, encoded and merged in full, and no payload is scaled.
+- **Receivers get the sender's message objects**, and equal disk rows are one object.
+- **Votes and fragments are deleted** once their round is final.
+- **Link hints are exact**, and uplink samples and background repair are off. No peer is enrolled or
+  removed. A sleeping peer keeps its process, and loses its connections.
+
 CPU time is the thread's own, so waiting for a core does not count. A busy host or a large heap still
 inflates it, by up to about 2 ×. That has little effect: at 1,000 peers, the steady p99 is 1.61 s with
 `--cpu-scale 0` and 1.78 s with 4. journal/scale.md lists the costs that grow

@@ -1,1 +1,1 @@
-"""Serverless, exact majority voting on labels, for federated distillation."""
+"""Serverless, exact plurality voting on labels, for federated distillation."""

@@ -45,4 +45,4 @@ class LazyGroup(click.Group):
 @click.group(cls=LazyGroup, context_settings={"show_default": True, "max_content_width": 100})
 @click.version_option(package_name="tallynet")
 def main() -> None:
-    """Serverless, exact majority voting on labels, for federated distillation."""
+    """Serverless, exact plurality voting on labels, for federated distillation."""
