@@ -17,11 +17,10 @@ from typing import Any
 
 import numpy as np
 
+from tallynet.tally.deflate import deflate_bytes, inflate_bytes
 from tallynet.tally.packing import compute_packed_size, unpack_bitmap
 from tallynet.tally.reference import sort_indices
 from tallynet.tally.vector import ABSTAIN, DecodeError, IntegerArray, Vector, check_limit
-
-_WINDOW_BITS = -15  # negative for a stream without header and checksum
 
 
 def encode_changes(vector: Vector, reference: Vector, class_count: int) -> bytes:
@@ -29,17 +28,17 @@ def encode_changes(vector: Vector, reference: Vector, class_count: int) -> bytes
     values = vector.take(_sort_changes(is_changed.nonzero()[0], reference, class_count)) - ABSTAIN
     bitmap = np.packbits(is_changed, bitorder="little").tobytes()
     # Run lengths gain only if very few probes have changed.
-    options = [_deflate_bytes(bitmap, strategy) for strategy in (zlib.Z_HUFFMAN_ONLY, zlib.Z_RLE)]
+    bitmap = deflate_bytes(bitmap, zlib.Z_HUFFMAN_ONLY, zlib.Z_RLE)
     data = values.astype(_get_value_type(class_count)).tobytes()
-    return min(options, key=len) + _deflate_bytes(data, zlib.Z_DEFAULT_STRATEGY)
+    return bitmap + deflate_bytes(data, zlib.Z_DEFAULT_STRATEGY)
 
 
 def decode_changes(body: bytes, reference: Vector, class_count: int) -> Vector:
     """Invert `encode_changes`."""
-    bitmap, body = _inflate_bytes(body, compute_packed_size(len(reference), 1))
+    bitmap, body = inflate_bytes(body, compute_packed_size(len(reference), 1))
     indices = unpack_bitmap(bitmap)[: len(reference)].nonzero()[0]
     value_type = _get_value_type(class_count)
-    data, body = _inflate_bytes(body, len(indices) * value_type.itemsize)
+    data, body = inflate_bytes(body, len(indices) * value_type.itemsize)
     if body:
         raise DecodeError(f"{len(body)} bytes follow the last stream")
     values = np.frombuffer(data, value_type)
@@ -55,20 +54,3 @@ def _sort_changes(indices: IntegerArray, reference: Vector, class_count: int) ->
 
 def _get_value_type(class_count: int) -> np.dtype[Any]:
     return np.min_scalar_type(class_count).newbyteorder("<")
-
-
-def _deflate_bytes(data: bytes, strategy: int) -> bytes:
-    compressor = zlib.compressobj(wbits=_WINDOW_BITS, strategy=strategy)
-    return compressor.compress(data) + compressor.flush()
-
-
-def _inflate_bytes(data: bytes, size: int) -> tuple[bytes, bytes]:
-    """Return the `size` bytes of the first stream of `data`, and what follows that stream."""
-    decompressor = zlib.decompressobj(_WINDOW_BITS)
-    try:
-        output = decompressor.decompress(data, size + 1)
-    except zlib.error as error:
-        raise DecodeError(f"a DEFLATE stream is invalid: {error}") from error
-    if len(output) != size or not decompressor.eof:
-        raise DecodeError(f"a DEFLATE stream does not end after {size} bytes")
-    return output, decompressor.unused_data
