@@ -9,9 +9,9 @@ import argparse
 import functools
 from random import Random
 
-from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Abort
-from tallynet.simulation.scenario import Scenario, build_member
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
 HOUR_SECONDS = 3_600
@@ -36,7 +36,7 @@ def main() -> None:
     arguments = parse_arguments()
     peers = range(arguments.servers + arguments.phones)
     members = tuple(build_member(p, accepts_inbound=p < arguments.servers) for p in peers)
-    genesis = Genesis(Settings(probe_count=12, class_count=5), b"", members)
+    genesis = build_genesis(Settings(probe_count=12, class_count=5), members)
     simulation = Simulation(Scenario(seed=arguments.seed, genesis=genesis, is_encoded=False))
     simulation.start_peers(peers)
     simulation.wait_for_catch_up(peers, HOUR_SECONDS)

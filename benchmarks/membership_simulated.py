@@ -1,31 +1,34 @@
 """Simulate a batch of joins, then one of removals, each during a round that loses its proposer.
 
 The protocol is the real one, with all of the simulator's checks. Links have latency but no rate.
-Signatures have their real size, and are not verified. 70% of the joining peers are outbound-only.
+The peers share one verification of each signature. 70% of the joining peers are outbound-only.
 """
 
 import argparse
 import contextlib
+import functools
 import time
 from collections import Counter
 from collections.abc import Iterator
+from unittest import mock
 
 from msgspec.structs import replace
 
-from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
+from tallynet.protocol.environment import change_verifier
+from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.records.signatures import verify_change
 from tallynet.simulation.node import Process
-from tallynet.simulation.scenario import Scenario, build_member
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
 TIMEOUT_SECONDS = 600  # virtual
-SIGNATURE = bytes(64)
 
 
 def build_certificate(index: int) -> Member:
     member = build_member(index, accepts_inbound=index % 10 < 3)
-    return replace(member, public_key=bytes(32), host="device.example", signature=SIGNATURE)
+    return replace(member, public_key=bytes(32), host="device.example")
 
 
 @contextlib.contextmanager
@@ -84,7 +87,7 @@ def main() -> None:
     parser.add_argument("--joins", type=int, default=2_000)
     arguments = parser.parse_args()
     members = tuple(map(build_member, range(arguments.peers)))
-    genesis = Genesis(Settings(probe_count=12, class_count=5), b"", members)
+    genesis = build_genesis(Settings(probe_count=12, class_count=5), members)
     simulation = Simulation(Scenario(seed=0, genesis=genesis, is_encoded=False))
     simulation.start_peers(range(arguments.peers))
     simulation.wait_for_catch_up(range(arguments.peers), TIMEOUT_SECONDS)
@@ -100,10 +103,7 @@ def main() -> None:
 
     with measure_step(simulation, "removals"):
         start_round_and_stop_proposer(simulation)
-        process = simulation.list_processes()[0]
-        removals = [Removal(peer, SIGNATURE) for peer in joiners]
-        process.peer.submit_changes([], removals, process.clock.read_time())
-        process.request_flush()
+        simulation.request_removal(simulation.list_processes()[0], joiners)
         simulation.wait_until(
             lambda: len(simulation.registered) == arguments.peers, TIMEOUT_SECONDS, "the removal"
         )
@@ -113,4 +113,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    with mock.patch.object(change_verifier, "verify_change", functools.cache(verify_change)):
+        main()

@@ -15,7 +15,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import AbortedAttempt
 from tallynet.protocol.records.decision import Abort, Decision, compute_tally_digest
-from tallynet.protocol.records.serialization import decode_value, encode_value
+from tallynet.protocol.records.serialization import encode_value
 from tallynet.runtime.documents import write_document
 from tallynet.tally.vector import compute_vector_digest
 from tests.cluster.support import (
@@ -96,7 +96,7 @@ class RecordedPeer:
         return self.decisions[height - 1]
 
     def read_last_decision(self):
-        return decode_value(self.decisions[-1], Decision)
+        return Decision.decode_record(self.decisions[-1])
 
     def alter_decision(self, **changes):
         """Alter the last decision, and give the record its new hash."""
@@ -178,7 +178,7 @@ def test_different_labels_fail(finished_round, peer):
 
 
 def test_altered_earlier_decision_breaks_the_chain(peer):
-    first_decision = decode_value(peer.decisions[0], Decision)
+    first_decision = Decision.decode_record(peer.decisions[0])
     peer.decisions[0] = encode_value(replace(first_decision, reachable=PeerSet()))
     assert_mismatch([peer], "hash chain: decision 2 does not follow")
 

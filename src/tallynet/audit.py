@@ -1,6 +1,5 @@
 """Verify a final round from outside, through the HTTP API of one or more peers."""
 
-import hashlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -24,7 +23,6 @@ from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
 from tallynet.protocol.records.decision import Abort, Decision, Final, compute_tally_digest
 from tallynet.protocol.records.registry import Registry
-from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.records.signatures import verify_change
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
@@ -163,7 +161,7 @@ def _read_chain(
     for height in range(1, last_height + 1):
         content = client.get_decision(height)
         try:
-            decision = decode_value(content, Decision)
+            decision = Decision.decode_record(content)
         except (ValueError, msgspec.DecodeError) as error:
             raise MismatchError("hash chain", f"decision {height} is invalid: {error}") from error
         if (decision.height, decision.previous_hash) != (height, previous_hash):
@@ -176,7 +174,7 @@ def _read_chain(
                 f"expected {expected_position}",
             )
         _check_decision(decision, registry, genesis, genesis_digest)
-        previous_hash = hashlib.sha256(content).digest()
+        previous_hash = decision.compute_hash()
         yield decision, previous_hash, registry
         if isinstance(decision.outcome, Abort):
             expected_position = (decision.round_number, decision.attempt + 1)

@@ -193,7 +193,7 @@ class Client:
 
     def get_genesis(self) -> Genesis:
         """Return the network's settings and first members. Its digest identifies the network."""
-        return self._get("/v1/genesis", msgspec.msgpack.Decoder(Genesis).decode)
+        return self._get("/v1/genesis", Genesis.decode_record)
 
     def get_decision(self, height: int) -> bytes:
         """Return the encoded decision; its SHA-256 is the next decision's `previous_hash`."""

@@ -10,15 +10,14 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment import change_verifier
 from tallynet.protocol.environment.change_verifier import CHANGES_PER_STEP
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.genesis import Genesis, Removal, Settings
+from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.messages.history import Decided, HistoryPage
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest
 from tallynet.protocol.messages.relay import RelayRequest
-from tallynet.protocol.records.decision import Abort, Decision, Proposal
-from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.signatures import sign_change, verify_change
-from tallynet.runtime.keys import generate_operator_key
-from tallynet.simulation.scenario import Scenario, build_member
+from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY, Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import (
     PROBE_COUNT,
@@ -30,17 +29,12 @@ from tests.simulation.support import (
 
 PEERS = range(5)
 SENDER, UNSIGNED_REMOVAL = 0, Removal(4)
-OPERATOR_KEY = generate_operator_key()
-GENESIS = Genesis(
-    Settings(probe_count=PROBE_COUNT, class_count=5),
-    OPERATOR_KEY.public_key,
-    tuple(map(build_member, PEERS)),
-)
+GENESIS = build_genesis(Settings(probe_count=PROBE_COUNT, class_count=5), map(build_member, PEERS))
 LARGE_COUNT = 5 * CHANGES_PER_STEP
 
 
 def sign_as_operator(change):
-    return sign_change(change, OPERATOR_KEY.private_key, GENESIS.compute_digest())
+    return sign_change(change, OPERATOR_PRIVATE_KEY, GENESIS.compute_digest())
 
 
 def sign_unused_removals(count):
@@ -85,13 +79,25 @@ def test_unsigned_change_is_a_protocol_error(simulation, message_type):
         "join": (SENDER, ChangeRequest(height, [altered_member], [])),
         "removal": (SENDER, ChangeRequest(height, [], [UNSIGNED_REMOVAL])),
         "join_request": (9, JoinRequest(height, altered_member)),
-        "history": (SENDER, HistoryPage(height + 1, [decision], None)),
+        "history": (SENDER, HistoryPage(height + 1, [decision.encoded], None)),
     }[message_type]
 
     with pytest.raises(RemoteProtocolError, match="is not signed"):
         deliver_message(simulation, get_status(simulation, 0).proposer, message, sender)
 
     assert_registry_is_unchanged(simulation)
+
+
+@pytest.mark.parametrize("public_key", [b"", bytes(31)])
+def test_genesis_without_a_valid_operator_key_accepts_no_change(public_key):
+    simulation = Simulation(
+        Scenario(seed=0, genesis=replace(GENESIS, operator_public_key=public_key))
+    )
+    start_peers(simulation, PEERS)
+    request = ChangeRequest(simulation.chain.epoch.height, [], [UNSIGNED_REMOVAL])
+
+    with pytest.raises(RemoteProtocolError, match="is not signed"):
+        deliver_message(simulation, get_status(simulation, 0).proposer, request)
 
 
 def test_large_request_with_one_unsigned_change_is_discarded(simulation):
@@ -107,7 +113,7 @@ def test_large_request_with_one_unsigned_change_is_discarded(simulation):
 def test_proposal_with_an_unsigned_change_is_refused_and_not_applied(simulation, signed_count):
     epoch = simulation.chain.epoch
     decision = build_decision(simulation, [*sign_unused_removals(signed_count), UNSIGNED_REMOVAL])
-    accept = Accept(Ballot(1_000, SENDER, 0), 0, (encode_value(Proposal(decision)),))
+    accept = Accept(Ballot(1_000, SENDER, 0), 0, (encode_proposal(Proposal(decision)),))
 
     for peer in PEERS[1:]:
         node = epoch.layout.get_node(peer)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.cell_log import CellAppend, CellClosed, CellReply, CellRequest
 from tallynet.protocol.messages.dispersal import (
     Admission,
@@ -24,7 +24,7 @@ from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.decision import Bootstrap
 from tallynet.protocol.roles.maintenance.catch_up import DECISIONS_PER_PAGE
-from tallynet.simulation.scenario import Scenario, build_member
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.runtime import processes
 from tests.simulation.support import (
@@ -202,7 +202,7 @@ def test_joining_peer_catches_up_while_rounds_continue():
 def test_peers_that_start_in_two_partitions_form_one_network(first_side_count):
     peers = range(10)
     settings = Settings(probe_count=PROBE_COUNT, class_count=5)
-    genesis = Genesis(settings, b"", tuple(map(build_member, peers)))
+    genesis = build_genesis(settings, map(build_member, peers))
     simulation = Simulation(Scenario(seed=0, genesis=genesis))
     cut = simulation.cut_off_peers(range(first_side_count))
     simulation.start_peers(peers)

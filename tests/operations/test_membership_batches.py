@@ -11,7 +11,6 @@ from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.protocol.records.decision import Decision
-from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.services.membership import agent
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
@@ -105,7 +104,7 @@ def test_thousands_of_certificates_are_signed_and_revoked(create_running_cluster
 
     def list_removed_indices(status):
         decisions = map(clients[0].get_decision, range(1, status.height))
-        return [r.index for data in decisions for r in decode_value(data, Decision).removals]
+        return [r.index for data in decisions for r in Decision.decode_record(data).removals]
 
     record = run_rounds_until(clients, lambda status: list_removed_indices(status) == indices)
     run_command("audit", cluster.directory, "--round", record.round)

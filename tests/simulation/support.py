@@ -3,9 +3,9 @@
 from collections import Counter
 
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Genesis, Settings
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Abort
-from tallynet.simulation.scenario import Scenario, build_member
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
 PROBE_COUNT = 12
@@ -18,7 +18,7 @@ def start_network(members, timing=None, seed=0, chunk_seconds=0.0, **settings):
     if isinstance(members, int):
         members = [build_member(index) for index in range(members)]
     settings = Settings(probe_count=PROBE_COUNT, class_count=5, **settings)
-    genesis = Genesis(settings, b"", tuple(members))
+    genesis = build_genesis(settings, members)
     timing = timing or Timing()
     simulation = Simulation(
         Scenario(seed=seed, genesis=genesis, timing=timing, chunk_seconds=chunk_seconds)
@@ -62,6 +62,11 @@ def read_tally(simulation, peer, round_number):
     """Wait for the whole tally. The simulator compares it with the reference."""
     simulation.clients[peer].read_tally(round_number, range(PROBE_COUNT))
     simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+
+def deliver_message(simulation, sender, destination, message):
+    """Have `destination` receive `message` as if `sender` had sent it."""
+    simulation.nodes[destination].process.receive_frame(sender, [message])
 
 
 def list_running_peers(simulation):

@@ -4,8 +4,7 @@ from msgspec import structs
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import FreshnessReply, LabelsReply
-from tallynet.protocol.records.decision import Abort, Decision, Proposal
-from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -87,7 +86,7 @@ def test_uplink_of_an_unregistered_peer_is_never_decided():
     acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
     for peer, is_valid in ((4, True), (5, False)):
         proposal = Proposal(structs.replace(decision, uplinks={peer: 1_000}))
-        assert acceptor.verify_entry(encode_value(proposal)) is is_valid
+        assert acceptor.verify_entry(encode_proposal(proposal)) is is_valid
 
 
 def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers():

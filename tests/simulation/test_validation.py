@@ -8,8 +8,8 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.messages.relay import RelayReply, RelayRequest
 from tallynet.protocol.records.cell_log import get_vote_id
-from tallynet.protocol.records.decision import Abort, Decision, Final, Proposal
-from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.records.decision import Abort, Decision, Final, Proposal, encode_proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.simulation.reference import hash_integers
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import parse_vector
@@ -30,7 +30,7 @@ def test_acceptor_refuses_a_final_below_the_quorum():
         participants = PeerSet.from_indices(range(participant_count))
         final = Final(participants, hash_integers(labels.tolist()), b"", (0,))
         decision = Decision(2, epoch.previous_hash, 1, 1, final, epoch.registry.indices)
-        entry = encode_value(Proposal(decision, encoded_labels))
+        entry = encode_proposal(Proposal(decision, encoded_labels))
         accept = Accept(Ballot(ballot_counter, 1, 0), 0, (entry,))
         node.process.receive_frame(1, [RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)])
         simulation.scheduler.advance_time(1)
@@ -59,7 +59,7 @@ def test_proposals_that_differ_only_in_the_order_of_uplinks_are_told_apart():
     acceptor = simulation.nodes[0].process.peer._attempt.fleet_acceptor
     for uplinks in ({1: 500, 2: 600}, {2: 600, 1: 500}):
         decision = Decision(*epoch.position, Abort(""), epoch.registry.indices, uplinks=uplinks)
-        assert acceptor.verify_entry(encode_value(Proposal(decision)))
+        assert acceptor.verify_entry(encode_proposal(Proposal(decision)))
         assert acceptor.find_proposal(decision.compute_hash()) is not None
 
 

@@ -6,8 +6,6 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
 from tallynet.cluster.ledger import Ledger, write_ledger
 from tallynet.cluster.manifest import (
     OPERATOR_KEY_NAME,
@@ -50,8 +48,6 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
     """Create the keys and the directory of every peer. A failure leaves `directory` unchanged."""
     if all(entry.outbound_only for entry in roster):
         raise OperatorError("the roster has no peer that accepts inbound connections")
-    # Peers decode an int in a float field as a float, which would change the genesis digest.
-    settings = msgspec.convert(msgspec.structs.asdict(settings), Settings)
     with stage_directory(directory) as staging_path:
         operator_key = generate_operator_key()
         keys = [generate_peer_key() for _ in roster]
@@ -71,7 +67,7 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
             write_manifest(staging_path, executor.map(create_peer, range(len(roster))))
         write_ledger(staging_path, Ledger())
         write_new_file(staging_path / OPERATOR_KEY_NAME, operator_key.private_key)
-        write_new_file(staging_path / GENESIS_NAME, msgspec.msgpack.encode(genesis), mode=0o644)
+        write_new_file(staging_path / GENESIS_NAME, genesis.encoded, mode=0o644)
     return load_cluster(directory)
 
 

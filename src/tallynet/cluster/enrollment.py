@@ -1,10 +1,13 @@
 """A device's side of a join. Its private key is created in its peer directory and stays there."""
 
 import tempfile
+from functools import cached_property
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+import msgspec
+from msgspec import Meta, Struct, field
+from msgspec.structs import astuple
 
 from tallynet.cluster.creation import build_peer_config
 from tallynet.cluster.roster import RosterEntry
@@ -32,12 +35,34 @@ class JoinRequest(Struct, frozen=True):
     entry: RosterEntry
 
 
-class Certificates(Struct, frozen=True):
+class Certificates(Struct, frozen=True, dict=True):
     """The operator's answer to a batch of requests. It contains no secret."""
 
-    genesis: Genesis
+    # The bytes of `genesis.msgpack`. Format 1 has their content as a JSON object.
+    stored_genesis: bytes | dict[str, Any] = field(name="genesis")
     members: list[Member]
     contacts: list[Member]  # every certificate that accepts connections and is not revoked
+
+    def __post_init__(self) -> None:
+        self.genesis  # noqa: B018 - an invalid genesis fails the decoding, which names the file
+
+    @cached_property
+    def genesis(self) -> Genesis:
+        stored = self.stored_genesis
+        return Genesis.decode_record(
+            stored if isinstance(stored, bytes) else _restore_bytes(stored)
+        )
+
+
+def _restore_bytes(document: dict[str, Any]) -> bytes:
+    """Return the `genesis.msgpack` of format 1, without the fields that were added since."""
+    genesis = msgspec.convert(document, Genesis)
+    members = [
+        astuple(member)[: len(stored)]
+        for member, stored in zip(genesis.members, document["members"], strict=True)
+    ]
+    values = {"operator_public_key": genesis.operator_public_key, "members": members}
+    return msgspec.msgpack.encode(document | values)
 
 
 def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
@@ -56,7 +81,7 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
     """
     if (peer_directory / CONFIG_NAME).exists():
         directory = load_peer_directory(peer_directory)
-        if directory.genesis != certificates.genesis:
+        if directory.genesis_digest != certificates.genesis.compute_digest():
             raise OperatorError(f"{peer_directory} already has a certificate of another network")
         _verify_certificates(certificates.contacts, certificates.genesis)
         write_document(peer_directory / CONTACTS_NAME, certificates.contacts)

@@ -4,7 +4,6 @@ import contextlib
 
 from tallynet.client import Client, ClientError
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
-from tallynet.protocol.records.serialization import decode_value
 
 
 class RemovalReader:
@@ -16,6 +15,6 @@ class RemovalReader:
         """Continue until `client` has no further decision or fails. Any peer can continue."""
         with contextlib.suppress(ClientError):
             while True:
-                decision = decode_value(client.get_decision(self._next_height), Decision)
+                decision = Decision.decode_record(client.get_decision(self._next_height))
                 self.removed_indices.update(removal.index for removal in decision.removals)
                 self._next_height += 1

@@ -56,7 +56,7 @@ def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificate
         for member in ledger.joins
         if member.accepts_inbound and member.index not in ledger.removed_indices
     ]
-    return Certificates(genesis, certificates, contacts)
+    return Certificates(genesis.encoded, certificates, contacts)
 
 
 def sign_removals(directory: Path, indices: Sequence[int]) -> list[Removal]:
@@ -83,7 +83,7 @@ def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int]
 
 def _load_genesis(directory: Path, operator_key: bytes) -> Genesis:
     try:
-        genesis = msgspec.msgpack.decode((directory / GENESIS_NAME).read_bytes(), type=Genesis)
+        genesis = Genesis.decode_record((directory / GENESIS_NAME).read_bytes())
         public_key = Ed25519PrivateKey.from_private_bytes(operator_key).public_key()
     except (ValueError, msgspec.DecodeError) as error:
         raise OperatorError(

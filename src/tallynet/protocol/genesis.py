@@ -1,11 +1,9 @@
 """What every peer of a network knows before the first decision."""
 
-import hashlib
-
-import msgspec
 from msgspec import Struct
 
 from tallynet.consensus.peer_set import PeerIndex
+from tallynet.protocol.hashed_record import HashedRecord
 
 MINIMUM_QUORUM_PERCENT = 60
 MAXIMUM_PROBE_COUNT = 1_000_000
@@ -63,7 +61,10 @@ class Settings(Struct, frozen=True, kw_only=True):
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
-    """One registry entry. With `signature`, it is the certificate of a peer that joins later."""
+    """One registry entry. With `signature`, it is the certificate of a peer that joins later.
+
+    Append a new field after `signature`, with a default that never changes; see signatures.py.
+    """
 
     index: PeerIndex
     public_key: bytes
@@ -83,7 +84,7 @@ class Removal(Struct, frozen=True, array_like=True):
     signature: bytes = b""
 
 
-class Genesis(Struct, frozen=True):
+class Genesis(HashedRecord, frozen=True):
     """The root of the hash chain of decisions. Its digest is the identity of the network."""
 
     settings: Settings
@@ -91,4 +92,4 @@ class Genesis(Struct, frozen=True):
     members: tuple[Member, ...]
 
     def compute_digest(self) -> bytes:
-        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
+        return self.compute_hash()

@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 from msgspec import Meta, Struct
 
 from tallynet.errors import OperatorError
@@ -70,7 +69,7 @@ def create_peer_directory(
     owner = Owner(genesis.compute_digest(), config.member.index)
     write_new_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
     write_new_file(path / KEY_NAME, private_key)
-    write_new_file(path / GENESIS_NAME, msgspec.msgpack.encode(genesis), mode=0o644)
+    write_new_file(path / GENESIS_NAME, genesis.encoded, mode=0o644)
     write_new_file(path / CONFIG_NAME, encode_document(config))
     for directory in (state_path, path, path.parent):
         sync_directory(directory)
@@ -90,7 +89,7 @@ def load_peer_config(path: Path) -> PeerConfig:
 def load_peer_directory(path: Path) -> PeerDirectory:
     """Read the top of the peer directory `path`, and check that its files belong together."""
     config = load_peer_config(path)
-    genesis = parse_file(path / GENESIS_NAME, msgspec.msgpack.Decoder(Genesis).decode)
+    genesis = parse_file(path / GENESIS_NAME, Genesis.decode_record)
     private_key, public_key = parse_file(
         path / KEY_NAME, lambda key: (key, derive_peer_public_key(key))
     )

@@ -8,7 +8,6 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.records.decision import Abort, Bootstrap, Decision, Final
-from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -29,7 +28,6 @@ class Chain:
         self._hooks = environment.hooks
         self._history = History(environment.scenario.genesis, Disk(Storage()))
         self._epochs = [self._history.epoch]
-        self._encoded_decisions: list[bytes] = []
         self._process_heights: WeakKeyDictionary[Process, int] = WeakKeyDictionary()
         environment.hooks.on_start.append(self.observe_process)
         environment.hooks.on_progress.append(self.observe_process)
@@ -60,8 +58,8 @@ class Chain:
         while (encoded := process.peer.read_decision(height)) is not None:
             if height > len(self.decisions):
                 self._append_decision(encoded)
-            elif encoded != self._encoded_decisions[height - 1]:
-                decisions = decode_value(encoded, Decision), self.decisions[height - 1]
+            elif encoded != self.decisions[height - 1].encoded:
+                decisions = Decision.decode_record(encoded), self.decisions[height - 1]
                 detail = f"peer {process.index} has {decisions[0]}; another has {decisions[1]}"
                 raise ViolationError("one_decision", detail)
             height += 1
@@ -70,7 +68,7 @@ class Chain:
         return height
 
     def _append_decision(self, encoded: bytes) -> None:
-        decision = decode_value(encoded, Decision)
+        decision = Decision.decode_record(encoded)
         self._hooks.add_note(f"decided: {decision}")
         self._check_position(decision)
         if isinstance(decision.outcome, Final):
@@ -78,7 +76,6 @@ class Chain:
                 raise ViolationError("quorum", f"too few participants in {decision}")
             self.finals[decision.round_number] = decision
         self.decisions.append(decision)
-        self._encoded_decisions.append(encoded)
         self._history.append_decisions([decision])
         self._epochs.append(self._history.epoch)
         reachable_count = len(decision.reachable & self.epoch.registry.indices)

@@ -13,7 +13,7 @@ from tallynet.protocol.records.cell_log import (
     VoteId,
     compute_closed_set_checksum,
 )
-from tallynet.protocol.records.decision import Proposal
+from tallynet.protocol.records.decision import decode_proposal
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG
 from tallynet.simulation.chain import Chain
@@ -64,7 +64,7 @@ class Ledger:
         if name == CELL_LOG:
             self._record_cell_log(peer, height, state.log)
         elif state.log.entries:
-            decision = decode_value(state.log.entries[0], Proposal).decision
+            decision = decode_proposal(state.log.entries[0]).decision
             ledger.decision_acceptors[decision.compute_hash()].add(peer)
 
     def _record_cell_log(self, peer: int, height: int, log: Log) -> None:

@@ -1,14 +1,17 @@
 """Everything that a run depends on, and its derivation from a seed."""
 
 import enum
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from random import Random
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import structs
 
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
+
+OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
 # (minimum, maximum) peer count: share of the seeds. The cost of a run grows faster than its size.
 _PEER_COUNT_SHARES = {
@@ -108,6 +111,11 @@ def build_member(
     return Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound)
 
 
+def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
+    public_key = Ed25519PrivateKey.from_private_bytes(OPERATOR_PRIVATE_KEY).public_key()
+    return Genesis(settings, public_key.public_bytes_raw(), tuple(members))
+
+
 def generate_scenario(seed: int) -> Scenario:
     """Changing this function changes the run of every recorded seed."""
     random = Random(f"scenario {seed}")
@@ -119,7 +127,7 @@ def generate_scenario(seed: int) -> Scenario:
         settings = structs.replace(settings, averaged_probe_count=averaged_count)
     scenario = Scenario(
         seed=seed,
-        genesis=Genesis(settings, b"", _generate_members(random, peer_count)),
+        genesis=build_genesis(settings, _generate_members(random, peer_count)),
         max_latency_seconds=random.choice([0.001, 0.02, 0.1, 0.3]),
         max_sync_seconds=random.choice([0.001, 0.02, 0.2]),
         max_flush_delay_seconds=random.choice([0, 0, 0.02]),

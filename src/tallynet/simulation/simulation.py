@@ -7,6 +7,8 @@ from random import Random
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.client import Client
 from tallynet.simulation.invariants import InvariantChecker
@@ -14,7 +16,7 @@ from tallynet.simulation.ledger import Ledger
 from tallynet.simulation.network import Cut, Network
 from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.promises import FinalRound, PromiseChecker
-from tallynet.simulation.scenario import Scenario
+from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY, Scenario
 from tallynet.simulation.scheduler import Scheduler
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -53,7 +55,13 @@ class Simulation:
     def last_final_round(self) -> int:
         return len(self.chain.finals)
 
+    def sign_change(self, change: SignedChange) -> SignedChange:
+        return sign_change(change, OPERATOR_PRIVATE_KEY, self.scenario.genesis.compute_digest())
+
     def add_node(self, member: Member) -> Node:
+        """A device that is not in the genesis gets a certificate."""
+        if member.index not in self.chain.get_epoch(BOOTSTRAP_HEIGHT).registry.members:
+            member = self.sign_change(member)
         node = self.nodes[member.index] = Node(self._environment, member)
         self.clients[member.index] = Client(node, self.chain, self.promises)
         return node
@@ -80,7 +88,7 @@ class Simulation:
         return cut
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
-        removals = [Removal(peer) for peer in peers]
+        removals = [self.sign_change(Removal(peer)) for peer in peers]
         process.peer.submit_changes([], removals, process.clock.read_time())
         process.request_flush()
 

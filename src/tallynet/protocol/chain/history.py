@@ -12,7 +12,6 @@ from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
 from tallynet.protocol.records.registry import Registry, build_registry
-from tallynet.protocol.records.serialization import decode_value, encode_value
 
 
 @dataclass(frozen=True)
@@ -62,7 +61,7 @@ class History:
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
-        return None if row is None else decode_value(row, Decision)
+        return None if row is None else Decision.decode_record(row)
 
     def get_decision(self, height: int) -> Decision:
         decision = self.read_decision(height)
@@ -82,7 +81,7 @@ class History:
     def append_decisions(self, decisions: list[Decision]) -> None:
         for decision in decisions:
             assert decision.height == self.height
-            self._disk.write_row(Key(Table.DECISION, decision.height), encode_value(decision))
+            self._disk.write_row(Key(Table.DECISION, decision.height), decision.encoded)
             self._index_decision(decision)
         self.epoch = self.build_epoch(self.height)
 

@@ -17,8 +17,8 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.membership import ChangeRequest
-from tallynet.protocol.records.decision import Decision, Proposal
-from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value
+from tallynet.protocol.records.decision import Decision, decode_proposal
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.signatures import Change, verify_change
 
 CHANGES_PER_STEP = 64
@@ -29,7 +29,7 @@ _Message = TypeVar("_Message", ChangeRequest, HistoryPage)
 
 def list_changes(source: Decision | ChangeRequest | HistoryPage) -> list[Change]:
     if isinstance(source, HistoryPage):
-        return [change for decision in source.decisions for change in list_changes(decision)]
+        return [change for item in source.decode_decisions() for change in list_changes(item)]
     return [*source.joins, *source.removals]
 
 
@@ -37,7 +37,7 @@ def list_proposed_changes(request: Request) -> list[Change]:
     """An invalid proposal has none; the acceptor refuses it."""
     if isinstance(request, Accept) and request.entries:
         with contextlib.suppress(msgspec.DecodeError):
-            return list_changes(decode_value(request.entries[0], Proposal).decision)
+            return list_changes(decode_proposal(request.entries[0]).decision)
     return []
 
 
@@ -123,8 +123,6 @@ class ChangeVerifier:
         return self._genesis.compute_digest()
 
     def _list_unverified(self, changes: Sequence[Change]) -> list[Change]:
-        if not self._genesis.operator_public_key:  # a simulated network, which has no keys
-            return []
         if changes:
             self._verified_expiry = self._clock.now + self._timing.verified_change_lifetime_seconds
         return [change for change in changes if change not in self._verified]

@@ -19,7 +19,7 @@ from tallynet.protocol.messages.links import MeasurementRequest
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 LARGE_FRAME_BYTES = 3_000
 
 MESSAGE_TYPES = tuple(

@@ -1,11 +1,16 @@
 """Decisions and labels for a peer that lacks them, and the proof that it lacks none."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import DecodeError, Meta, Struct
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+DECISIONS_PER_PAGE = 128
 
 Nonces = dict[PeerIndex, Natural]  # by peer
 
@@ -27,9 +32,15 @@ class HistoryRequest(Message, tag=3):
 
 
 class HistoryPage(Message, tag=4):
-    decisions: list[Decision]
+    decisions: Annotated[list[bytes], Meta(max_length=DECISIONS_PER_PAGE)]  # as stored
     # Of the sender's last final round, if the page is the last and the requester lacks them.
     labels: EncodedLabels | None
+
+    def decode_decisions(self) -> list[Decision]:
+        try:
+            return [Decision.decode_record(data) for data in self.decisions]
+        except (DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise RemoteProtocolError(f"a decision cannot be decoded: {error}") from error
 
 
 class LabelsRequest(Message, tag=5):

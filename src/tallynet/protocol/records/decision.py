@@ -4,12 +4,13 @@ import hashlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Raw, Struct, field
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.records.serialization import RemoteProtocolError, encode_value
+from tallynet.protocol.hashed_record import HashedRecord
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 
 BOOTSTRAP_HEIGHT = 1
 
@@ -33,16 +34,14 @@ class Final(Struct, frozen=True, array_like=True, tag=1):
     participants: PeerSet
     labels_digest: bytes
     tally_digest: bytes
-    closed_set_checksums: tuple[
-        Natural, ...
-    ]  # by cell: names its closed set; see `cell_log.compute_closed_set_checksum`
+    closed_set_checksums: tuple[Natural, ...]  # by cell; see `compute_closed_set_checksum`
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=2):
     reason: str
 
 
-class Decision(Struct, frozen=True, array_like=True):
+class Decision(HashedRecord, frozen=True, array_like=True):
     height: Natural
     previous_hash: bytes
     round_number: Natural  # 0 for `Bootstrap`
@@ -52,7 +51,7 @@ class Decision(Struct, frozen=True, array_like=True):
     reachable: PeerSet
     joins: tuple[Member, ...] = ()
     removals: tuple[Removal, ...] = ()
-    uplinks: Uplinks = {}
+    uplinks: Uplinks = field(default_factory=dict)
     is_rebalance_requested: bool = False
 
     @property
@@ -64,9 +63,6 @@ class Decision(Struct, frozen=True, array_like=True):
         """Whether the next height has a new placement."""
         is_final = isinstance(self.outcome, Final)
         return self.is_rebalance_requested or self.changes_registry or not is_final
-
-    def compute_hash(self) -> bytes:
-        return hashlib.sha256(encode_value(self)).digest()
 
     def compute_next_position(self) -> Position:
         if isinstance(self.outcome, Abort):
@@ -82,11 +78,25 @@ class Decision(Struct, frozen=True, array_like=True):
             raise RemoteProtocolError(f"the decision does not follow height {expected.height - 1}")
 
 
-class Proposal(Struct, frozen=True, array_like=True):
+class Proposal(NamedTuple):
     """The entry of the fleet's log. Whoever accepts or adopts a `Final` thereby has its labels."""
 
     decision: Decision
     labels: bytes = b""  # encoded against the previous final labels
+
+
+class _EncodedProposal(Struct, frozen=True, array_like=True):
+    decision: Raw
+    labels: bytes = b""
+
+
+def encode_proposal(proposal: Proposal) -> bytes:
+    return encode_value(_EncodedProposal(Raw(proposal.decision.encoded), proposal.labels))
+
+
+def decode_proposal(entry: bytes) -> Proposal:
+    encoded = decode_value(entry, _EncodedProposal)
+    return Proposal(Decision.decode_record(bytes(encoded.decision)), encoded.labels)
 
 
 def hash_digests(digests: Sequence[bytes]) -> bytes:

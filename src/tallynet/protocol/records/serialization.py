@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import PeerSet
 
 T = TypeVar("T")
 
-MAX_DECODED_SET_BYTES = 48 * 2**20  # a page of decisions with the highest peer indices has 32 MiB
+MAX_DECODED_SET_BYTES = 48 * 2**20  # 384 sets with the highest peer index
 
 
 class RemoteProtocolError(Exception):

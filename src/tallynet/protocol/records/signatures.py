@@ -1,4 +1,9 @@
-"""The operator's Ed25519 signature on a join or a removal."""
+"""The operator's Ed25519 signature on a join or a removal.
+
+A change is stored as an array, in JSON files as well as in MessagePack. The signature covers that
+array with an empty signature, and without those fields at its end that follow the signature and
+have their default. So a change keeps its signature when a later release appends a field.
+"""
 
 from typing import TypeVar
 
@@ -9,10 +14,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from tallynet.protocol.genesis import Member, Removal
 
 Change = Member | Removal
-_Change = TypeVar("_Change", Member, Removal)
+SignedChange = TypeVar("SignedChange", Member, Removal)
 
 
-def sign_change(change: _Change, operator_private_key: bytes, genesis_digest: bytes) -> _Change:
+def sign_change(
+    change: SignedChange, operator_private_key: bytes, genesis_digest: bytes
+) -> SignedChange:
     """Return `change` with a signature that is valid only in the network `genesis_digest`."""
     key = Ed25519PrivateKey.from_private_bytes(operator_private_key)
     signature = key.sign(_encode_signed_content(change, genesis_digest))
@@ -21,15 +28,21 @@ def sign_change(change: _Change, operator_private_key: bytes, genesis_digest: by
 
 def verify_change(change: Change, operator_public_key: bytes, genesis_digest: bytes) -> bool:
     """Return whether the operator signed `change` for the network `genesis_digest`."""
-    key = Ed25519PublicKey.from_public_bytes(operator_public_key)
     try:
+        key = Ed25519PublicKey.from_public_bytes(operator_public_key)
         key.verify(change.signature, _encode_signed_content(change, genesis_digest))
-    except InvalidSignature:
+    except (InvalidSignature, ValueError):  # the latter if the key is not one of Ed25519
         return False
     return True
 
 
 def _encode_signed_content(change: Change, genesis_digest: bytes) -> bytes:
     context = "tallynet member" if isinstance(change, Member) else "tallynet removal"
-    unsigned_change = msgspec.structs.replace(change, signature=b"")
-    return msgspec.msgpack.encode((context, genesis_digest, unsigned_change))
+    values = list(msgspec.structs.astuple(change))
+    signature_index = change.__struct_fields__.index("signature")
+    values[signature_index] = b""
+    for default in reversed(change.__struct_defaults__):
+        if len(values) == signature_index + 1 or values[-1] != default:
+            break
+        values.pop()
+    return msgspec.msgpack.encode((context, genesis_digest, values))

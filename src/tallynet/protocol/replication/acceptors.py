@@ -21,7 +21,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import EncodedLabels
-from tallynet.protocol.records.decision import Final, Proposal
+from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.tally.vector import Vector
@@ -108,7 +108,7 @@ class FleetAcceptor(DurableAcceptor):
         try:
             # Bytes are compared: equal proposals can order a map differently, and so hash apart.
             if self._verified is None or entry != self._verified.entry:
-                proposal = decode_value(entry, Proposal)
+                proposal = decode_proposal(entry)
                 self._verified = _VerifiedEntry(entry, proposal, self._verify_proposal(proposal))
         except (msgspec.DecodeError, RemoteProtocolError):
             return False

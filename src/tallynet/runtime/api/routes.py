@@ -165,8 +165,7 @@ class Routes:
         raise ApiError(404, "not_decided", f"this peer knows no decision at height {height}")
 
     async def get_genesis(self, _: Request) -> Response:
-        body = msgspec.msgpack.encode(self._driver.directory.genesis)
-        return Response(body, MESSAGEPACK_TYPE)
+        return Response(self._driver.directory.genesis.encoded, MESSAGEPACK_TYPE)
 
     async def post_membership(self, request: Request) -> Response:
         try:

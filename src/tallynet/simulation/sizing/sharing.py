@@ -40,7 +40,7 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((VectorCodec,), "decode_labels", _build_value_key),
     ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, reconstruction, upload_bases), "compute_vector_digest", id),
-    ((acceptors,), "decode_value", _build_value_key),
+    ((acceptors,), "decode_proposal", _build_value_key),
     ((acceptors, labels), "encode_value", _build_value_key),
     ((ChunkedRequest,), "assemble_request", lambda chunks: (chunks.head, *chunks.tail)),
 )

@@ -9,11 +9,10 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.history import HistoryPage, HistoryRequest
+from tallynet.protocol.messages.history import DECISIONS_PER_PAGE, HistoryPage, HistoryRequest
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.records.decision import Decision, Final
 
-DECISIONS_PER_PAGE = 128
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
 SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
 
@@ -89,7 +88,7 @@ class CatchUp:
     def handle_page(self, sender: int, page: HistoryPage) -> None:
         if not page.decisions and sender == self._source:  # it has lost its disk since
             self._source, self._request_time = None, math.inf
-        for decision in page.decisions:
+        for decision in page.decode_decisions():
             if decision.height == self._next_height:
                 self._buffer_decision(decision)
         if not self._buffered or self._next_height != page.height:
@@ -123,11 +122,12 @@ class CatchUp:
     def _next_height(self) -> int:
         return self._history.height + len(self._buffered)
 
-    def _read_page(self, start_height: int) -> tuple[list[Decision], int]:
-        """Return the decisions, and the number of their joins and removals."""
-        decisions, change_count = list[Decision](), 0
+    def _read_page(self, start_height: int) -> tuple[list[bytes], int]:
+        """Return the encoded decisions, and the number of their joins and removals."""
+        decisions, change_count = list[bytes](), 0
         for height in range(start_height, self._history.height)[:DECISIONS_PER_PAGE]:
-            decisions.append(decision := self._history.get_decision(height))
+            decision = self._history.get_decision(height)
+            decisions.append(decision.encoded)
             change_count += len(decision.joins) + len(decision.removals)
             if change_count >= CHANGES_PER_PAGE:
                 break

@@ -25,8 +25,10 @@ from tallynet.protocol.records.decision import (
     Decision,
     Final,
     Proposal,
+    decode_proposal,
+    encode_proposal,
 )
-from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.replication.role_requests import RoleRequests
@@ -243,7 +245,7 @@ class Proposer:
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(*epoch.position, outcome, reachable, joins, removals)
         decision = plan_rebalance(self._settings, epoch, decision, self.supervisor.uplinks)
-        leader.append_entry(encode_value(Proposal(decision, labels)))
+        leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_request(leader.build_accept(0))
 
     def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
@@ -295,5 +297,5 @@ class Proposer:
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None
         self._acceptor.verify_entry(entry)
-        decision_hash = decode_value(entry, Proposal).decision.compute_hash()
+        decision_hash = decode_proposal(entry).decision.compute_hash()
         self._outbox.send_message(self._index, Decided(self._epoch.height + 1, decision_hash))
