@@ -13,7 +13,7 @@ from tallynet.protocol.environment.retries import MAX_REDIRECTION_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellClosed, CellRequest
-from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.placement import layout
@@ -52,10 +52,10 @@ def test_idle_peers_only_compare_heights(stopped_count):
     simulation.scheduler.advance_time(120)
 
     counts = count_sent_messages(simulation)
-    simulation.scheduler.advance_time(10 * Timing().gossip_interval_seconds)
+    simulation.scheduler.advance_time(10 * Timing().heartbeat_interval_seconds)
 
-    assert counts.keys() == {Ping, Pong}
-    assert counts[Ping] <= 10 * 20
+    assert counts.keys() == {Heartbeat, HeartbeatReply}
+    assert counts[Heartbeat] <= 10 * 20
 
 
 def test_lost_leader_and_proposer_are_replaced_without_a_rebalance():

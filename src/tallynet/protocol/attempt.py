@@ -30,6 +30,7 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
@@ -47,6 +48,7 @@ from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
+from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
@@ -120,6 +122,7 @@ class Attempt:
         self._proposer = Proposer(
             environment, detector, random, height_state, self.fleet_acceptor, self.relay, router
         )
+        self.attendance = AttendanceReader(environment, detector, epoch)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self.cell_leader.handle_freshness_request,
             AdmitRequest: self.cell_leader.handle_admit_request,
@@ -148,6 +151,8 @@ class Attempt:
             RelayRequest: self.relay.handle_request,
             RelayChunk: self.relay.handle_chunk,
             RelayReply: self.relay.handle_reply,
+            AttendanceRequest: self._handle_attendance_request,
+            AttendanceReply: self.attendance.handle_reply,
         }
 
     @property
@@ -227,6 +232,11 @@ class Attempt:
             self._proposer.handle_report(route, message)
         else:
             self.cell_leader.handle_close_request(route, message)
+
+    def _handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
+        view = self._proposer.supervisor
+        reply = AttendanceReply(request.height, view.is_voting, view.admitted, view.unreachable)
+        self._outbox.send_message(sender, reply)
 
     def _handle_progress_report(self, sender: int, report: ProgressReport) -> None:
         self.progress_report = report

@@ -79,6 +79,19 @@ class VoteResult(Struct, frozen=True):
     attempt: int = 0  # set if `state` is ACKNOWLEDGED
 
 
+# Why the open round is not final. In the last two cases, the network is healthy.
+Cause = Literal[
+    "storage_failing",
+    "removed",
+    "not_registered",
+    "isolated",
+    "no_quorum",
+    "catching_up",
+    "waiting_for_votes",
+    "deciding",
+]
+
+
 class Status(Struct, frozen=True):
     peer: int
     state: Literal["catching_up", "ready"]
@@ -91,6 +104,8 @@ class Status(Struct, frozen=True):
     cell: int | None
     cell_leader: int | None
     progress: Progress
+    cause: Cause
+    vote: Literal["none", "pending", "admitted"]  # of this peer, in the open attempt
 
 
 class AbortedAttempt(Struct, frozen=True):

@@ -16,6 +16,7 @@ from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.round_records import build_current_record, build_final_record
+from tallynet.protocol.diagnosis import diagnose_round
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
@@ -26,6 +27,7 @@ from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
+    Cause,
     Effects,
     Key,
     RoundRecord,
@@ -48,6 +50,7 @@ from tallynet.protocol.messages.history import (
 )
 from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest, Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest
+from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import ForwardedReply
 from tallynet.protocol.records.cell_log import combine_checksums, get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
@@ -56,6 +59,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
+from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.voter.voter import Vote
@@ -110,9 +114,12 @@ class Peer:
         self._membership = MembershipAgent(environment, detector, verifier, history)
         self._repair = Repair(environment, disk, history, self._labels, self._height_states)
         self._meter = UplinkMeter(environment, detector, random, history)
+        self._heartbeats = Heartbeats(environment, detector, random, history)
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
+            Heartbeat: self._heartbeats.handle_heartbeat,
+            HeartbeatReply: self._heartbeats.handle_reply,
             Decided: self._handle_decided,
             HistoryRequest: self._catch_up.handle_request,
             HistoryPage: self._verifier.guard_handler(self._catch_up.handle_page),
@@ -163,7 +170,9 @@ class Peer:
         self._detector.check_timeouts()
         self._verifier.check_timeouts()
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting
-        self._catch_up.check_timeouts(is_waiting=is_voting or not self.is_ready)
+        self._heartbeats.check_timeouts()
+        is_waiting = is_voting or not self.is_ready or self._heartbeats.is_degraded
+        self._catch_up.check_timeouts(is_waiting)
         self._labels.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
@@ -187,6 +196,10 @@ class Peer:
         return self._attempt is not None and self._attempt.is_ready
 
     @property
+    def lacks_quorum(self) -> bool:
+        return self._heartbeats.lacks_quorum
+
+    @property
     def last_final_round(self) -> int:
         return self._history.last_final_round
 
@@ -196,6 +209,8 @@ class Peer:
 
     def get_status(self) -> Status:
         epoch, cell = self._history.epoch, self._attempt.cell if self._attempt else None
+        voter = self._attempt.voter if self._attempt else None
+        cause, progress = self._diagnose_round()
         return Status(
             peer=self._identity.index,
             state="ready" if self.is_ready else "catching_up",
@@ -207,7 +222,9 @@ class Peer:
             proposer=self._find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
             cell=cell.index if cell else None,
             cell_leader=self._find_unsuspected(cell.iterate_leaders(epoch.height) if cell else ()),
-            progress=self._describe_progress(),
+            progress=progress,
+            cause=cause,
+            vote="none" if voter is None else voter.state,
         )
 
     def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
@@ -227,7 +244,12 @@ class Peer:
         if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
             return None
         is_sealed = attempt.progress_report is not None and attempt.progress_report.is_sealed
-        return build_current_record(self._history, is_sealed, self._describe_progress())
+        return build_current_record(self._history, is_sealed, self._diagnose_round()[1])
+
+    def fetch_attendance(self, now: float) -> AttendanceReply | None:
+        """Return the proposer's view of the open attempt, or None while it is being fetched."""
+        self._clock.advance_time(now)
+        return None if self._attempt is None else self._attempt.attendance.fetch_attendance()
 
     def read_labels(self, round_number: int, now: float) -> Vector | None:
         """Return the labels of a final round, or None while they are being fetched."""
@@ -283,19 +305,9 @@ class Peer:
     def _find_unsuspected(self, candidates: Iterable[int]) -> int | None:
         return next((p for p in candidates if p not in self._detector.suspected), None)
 
-    def _describe_progress(self) -> Progress:
-        attempt = self._attempt
-        if self._is_write_stalled:
-            reason = "this peer is waiting for its disk, and does not answer other peers"
-        elif attempt is None:
-            reason = "this peer is not registered"
-        elif not attempt.is_ready:
-            reason = "this peer is waiting for a quorum to confirm the newest decision"
-        elif attempt.progress_report is None:
-            reason = "the proposer has reported no votes yet"
-        else:
-            return attempt.progress_report.progress
-        return Progress(0, self.registry.compute_quorum(self._identity.settings), None, reason)
+    def _diagnose_round(self) -> tuple[Cause, Progress]:
+        quorum = self.registry.compute_quorum(self._identity.settings)
+        return diagnose_round(self._attempt, self._heartbeats, quorum, self._is_write_stalled)
 
     # Messages
 
@@ -354,6 +366,7 @@ class Peer:
         history.append_decisions(decisions)
         self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
         self._detector.clear_suspicions(history.epoch.layout.reachable)
+        self._heartbeats.handle_new_height()
         self._attempt = self._start_attempt()
         outcome = decisions[0].outcome
         if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:

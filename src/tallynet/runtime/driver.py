@@ -11,7 +11,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from tallynet.protocol.interface import Status, WriteBatch
+from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
 from tallynet.protocol.messages.links import Pong
@@ -73,6 +73,7 @@ class Driver:
         self._progress = asyncio.Event()
         self._removed_count = 0
         self._is_removed = False
+        self._lacked_quorum = False
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
@@ -101,10 +102,15 @@ class Driver:
     def get_status(self) -> Status:
         """A peer that is removed or cannot write has no connections, so it may be behind."""
         status = self.peer.get_status()
+        cause: Cause
         if self._is_removed:
-            progress = replace(status.progress, reason="this peer was removed from the network")
-            return replace(status, state="catching_up", progress=progress)
-        return status if self.storage_error is None else replace(status, state="catching_up")
+            cause, reason = "removed", "this peer was removed from the network"
+        elif self.storage_error is not None:
+            cause, reason = "storage_failing", f"this peer cannot write: {self.storage_error}"
+        else:
+            return status
+        progress = replace(status.progress, reason=reason)
+        return replace(status, state="catching_up", progress=progress, cause=cause)
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
@@ -233,6 +239,12 @@ class Driver:
             self.transport.suspend_traffic()
 
     def _handle_state_change(self) -> None:
+        if self.peer.lacks_quorum != self._lacked_quorum:
+            self._lacked_quorum = self.peer.lacks_quorum
+            if self._lacked_quorum:
+                log_warning("quorum_unreachable", reason=self.get_status().progress.reason)
+            else:
+                log_info("quorum_reachable")
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])

@@ -81,7 +81,7 @@ class WarningRateLimit(logging.Filter):
         self._counts: Counter[object] = Counter()
 
     def filter(self, record: logging.LogRecord) -> bool:
-        if record.levelno != logging.WARNING:
+        if record.levelno != logging.WARNING and "remote" not in getattr(record, "fields", ()):
             return True
         if (minute := int(record.created // 60)) != self._minute:
             self._minute = minute

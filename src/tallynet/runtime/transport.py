@@ -22,12 +22,13 @@ from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.limits import TransportLimits
-from tallynet.runtime.logs import log_warning
+from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import PathMonitor
 from tallynet.runtime.sockets import CONNECT_ERRORS, Source, connect_socket, resolve_host
 from tallynet.runtime.tasks import start_background_task
 
 LISTEN_BACKLOG = 1_024
+_UNDIALABLE = "the peer is not connected and cannot be dialled"
 
 
 def _generate_link_id() -> bytes:
@@ -323,7 +324,7 @@ class Transport:
         elif link.queue:
             self._start_dial(link)
             if not (link.dial or link.answered):
-                self._fail_link(link, "the peer is not connected and cannot be dialled")
+                self._fail_link(link, _UNDIALABLE)
         elif not (link.dial or link.answered or link.deferred):
             del self._links[link.peer]
 
@@ -358,7 +359,8 @@ class Transport:
         self._answer_deferred(link)
         self._advance_link(link)
         self.counters.failures += 1
-        log_warning("connection_failed", remote=link.peer, reason=reason)
+        if reason != _UNDIALABLE:  # the normal state of an outbound-only peer that is elsewhere
+            log_info("connection_failed", remote=link.peer, reason=reason)
         self._report_failure(link.peer)
 
     def _delete_link(self, link: _Link) -> None:

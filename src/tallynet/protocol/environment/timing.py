@@ -29,8 +29,8 @@ class Timing:
     ping_interval_seconds: float = 2.0
     # A low-bandwidth link queues up to 2 s, so a shorter timeout would suspect healthy peers.
     ping_timeout_seconds: float = 4.0
-    # An idle peer compares its height with one neighbor at this interval.
-    gossip_interval_seconds: float = 10.0
+    # Each peer reports to its parent in the relay tree at this interval.
+    heartbeat_interval_seconds: float = 10.0
     # The first retransmission of a request. The delay doubles up to `max_retry_delay_seconds`.
     retry_delay_seconds: float = 2.0
     max_retry_delay_seconds: float = 8.0
@@ -83,6 +83,11 @@ class Timing:
     def watch_lease_seconds(self) -> float:
         """A watch that is not renewed ends, which restarts all timeouts after a pause."""
         return 4 * self.tick_interval_seconds
+
+    @property
+    def heartbeat_timeout_seconds(self) -> float:
+        """A silent subtree counts as reachable until its peers have had time to change parents."""
+        return 2.5 * self.heartbeat_interval_seconds
 
     @property
     def predecessor_timeout_seconds(self) -> float:

@@ -10,6 +10,7 @@ from tallynet.protocol.messages import (
     history,
     links,
     membership,
+    monitoring,
     relay,
     reports,
     tallying,
@@ -22,9 +23,10 @@ from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 WIRE_VERSION = 2
 LARGE_FRAME_BYTES = 3_000
 
+_MODULES = (cell_log, dispersal, history, links, membership, monitoring, relay, reports, tallying)
 MESSAGE_TYPES = tuple(
     value
-    for module in (cell_log, dispersal, history, links, membership, relay, reports, tallying)
+    for module in _MODULES
     for value in vars(module).values()
     if isinstance(value, type)
     and issubclass(value, Message)

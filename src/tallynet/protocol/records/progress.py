@@ -8,5 +8,10 @@ class Progress(Struct, frozen=True):
 
     vote_count: int
     quorum: int
-    reachable_count: int | None  # None until the proposer has reported it
+    reachable_count: int | None  # None until it is known
     reason: str
+
+
+def describe_missing_quorum(reachable_count: int, quorum: int) -> str:
+    subject = "1 peer is" if reachable_count == 1 else f"{reachable_count} peers are"
+    return f"{subject} reachable; a decision needs {quorum}"

@@ -4,13 +4,14 @@ import math
 from collections.abc import Callable
 from random import Random
 
+import numpy as np
+
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import DECISIONS_PER_PAGE, HistoryPage, HistoryRequest
-from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.records.decision import Decision, Final
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
@@ -41,11 +42,7 @@ class CatchUp:
         self._history = history
         self._labels = labels
         self._apply_decisions = apply_decisions
-        self._gossip_time = self._clock.now + random.uniform(
-            0, self._timing.gossip_interval_seconds
-        )
-        self._gossip_peer: int | None = None
-        self._was_waiting = False  # since the last gossip
+        self._gossip_time = math.inf  # finite while this peer is waiting
         self._source: int | None = None
         self._source_height = 0
         self._request_time = math.inf
@@ -103,11 +100,13 @@ class CatchUp:
         self._apply_decisions(self._buffered)
 
     def check_timeouts(self, is_waiting: bool) -> None:
-        """`is_waiting`: this peer is not ready, or its vote is not admitted."""
-        self._was_waiting &= is_waiting
+        """`is_waiting`: this peer is not ready, its vote is not admitted, or its tree is broken."""
+        next_time = self._clock.now + self._timing.heartbeat_interval_seconds
+        self._gossip_time = min(self._gossip_time, next_time) if is_waiting else math.inf
         if self._clock.check_deadline(self._gossip_time):
+            self._gossip_time = next_time
+            self._clock.schedule_check(next_time)
             self._send_gossip()
-            self._was_waiting = is_waiting
         source = self._source
         if source is None or not self._clock.check_deadline(self._request_time):
             return
@@ -151,25 +150,10 @@ class CatchUp:
         return True
 
     def _send_gossip(self) -> None:
-        """Ping the parent in the relay tree, or any peer if the last ping got no answer.
+        """Ping any peer that can be dialled: the parent may be removed, and so never catch up.
 
-        The ping and its answer carry heights, so whichever side is behind finds out. A peer that
-        keeps waiting pings any peer too: its parent may be removed, and so never catch up.
+        The ping and its answer carry heights, so whichever side is behind finds out.
         """
-        layout = self._history.epoch.layout
-        last_peer, interval = self._gossip_peer, self._timing.gossip_interval_seconds
-        node = layout.get_node(self._index)
-        is_unanswered = last_peer is not None and not self._detector.was_heard_since(
-            last_peer, self._gossip_time - interval
-        )
-        if node is None or is_unanswered or self._was_waiting:
-            peer = self._random.choice(layout.ranked)
-        elif (parent := layout.get_parent_node(node)) == ROOT_NODE:
-            peer = layout.ranked[(node + 1) % len(layout.get_child_nodes(ROOT_NODE))]
-        else:
-            peer = layout.ranked[parent]
-        self._gossip_time = self._clock.now + interval
-        self._clock.schedule_check(self._gossip_time)
-        if peer != self._index:
-            self._gossip_peer = peer
+        peers = np.flatnonzero(self._history.epoch.layout.placement.is_inbound)
+        if (peer := peers.item(self._random.randrange(len(peers)))) != self._index:
             self._detector.send_ping(peer)

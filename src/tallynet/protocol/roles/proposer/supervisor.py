@@ -16,7 +16,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Final, Uplinks
-from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.routing.router import Router, send_routed_reply
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -250,7 +250,7 @@ class Supervisor:
     def _describe_progress(self) -> Progress:
         reachable_count, quorum = len(self.reachable), self._quorum
         if not self.is_quorum_reachable:
-            reason = f"{reachable_count} peers are reachable; a decision needs {quorum}"
+            reason = describe_missing_quorum(reachable_count, quorum)
         elif cause := self.find_abort_cause():
             reason = cause[1]
         elif self._closed_time < math.inf:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal
 
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.saved_vote import SavedVote, read_saved_vote
@@ -62,6 +63,12 @@ class Voter:
     @property
     def is_waiting(self) -> bool:
         return self._saved is not None and not self._is_answered
+
+    @property
+    def state(self) -> Literal["none", "pending", "admitted"]:
+        if self.admitted_id is not None:
+            return "admitted"
+        return "none" if self._saved is None else "pending"
 
     def warm_up(self) -> None:
         self._codec.prepare_slices(self._cell.slice_count)

@@ -72,7 +72,6 @@ class Relay:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._certificate = environment.identity.certificate
         self._settings = environment.identity.settings
         self._timing = environment.identity.timing
         self._detector = detector
@@ -81,8 +80,6 @@ class Relay:
         self._acceptor = acceptor
         self._labels = labels
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
-        self._contacted_peer: int | None = None
-        self._contact_time = self._clock.now
 
     def start_broadcast(
         self, request: Request, unreachable: PeerSet, handle_reply: Callable[[RelayReply], None]
@@ -167,8 +164,6 @@ class Relay:
                 self._forward_request(broadcast)
             if self._clock.check_deadline(broadcast.reply_time):
                 self._pass_on_replies(broadcast)
-        if not self._certificate.accepts_inbound:
-            self._contact_parent()
 
     def _postpone_requests(self, peer: int) -> None:
         """Requests to `peer` and its replies queue behind the chunks of the other nodes."""
@@ -185,27 +180,6 @@ class Relay:
             and broadcast.source != sender
             and broadcast.source not in self._detector.suspected
         )
-
-    def _contact_parent(self) -> None:
-        """Keep a connection to the server of the parent node, which cannot open one itself."""
-        detector, layout = self._detector, self._layout
-        is_lost = self._contacted_peer is None or self._contacted_peer in detector.suspected
-        if not (is_lost or self._clock.check_deadline(self._contact_time)):
-            return
-        node = layout.get_node(self._index)
-        assert node is not None
-        if (parent := layout.get_parent_node(node)) == ROOT_NODE:
-            server = detector.select_peer(layout.iterate_proposers(self._height))
-        else:
-            server = detector.select_peer(layout.iterate_node_candidates(parent))
-        if server is None or server == self._index:
-            return
-        if server != self._contacted_peer:
-            self._contacted_peer, self._contact_time = server, self._clock.now
-            detector.send_ping(server)
-        elif detector.was_heard_since(server, self._contact_time):
-            self._contact_time = self._clock.now + self._timing.gossip_interval_seconds
-            self._clock.schedule_check(self._contact_time)
 
     def _start_node(
         self,

@@ -1,0 +1,38 @@
+"""Says why the open round is not final, from the most local cause to the most general one."""
+
+from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.interface import Cause
+from tallynet.protocol.records.progress import Progress, describe_missing_quorum
+from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
+
+
+def diagnose_round(
+    attempt: Attempt | None, heartbeats: Heartbeats, quorum: int, is_write_stalled: bool
+) -> tuple[Cause, Progress]:
+    """The heartbeats take precedence over the proposer's report, which outlives its sender."""
+    report = None if attempt is None else attempt.progress_report
+    reachable_count = heartbeats.reachable_count
+    cause: Cause
+    if is_write_stalled:
+        cause = "storage_failing"
+        reason = "this peer is waiting for its disk, and does not answer other peers"
+    elif attempt is None:
+        cause, reason = "not_registered", "this peer is not registered"
+    elif heartbeats.is_isolated:
+        cause, reason = "isolated", "this peer reaches no peer that accepts connections"
+    elif reachable_count is not None and heartbeats.lacks_quorum:
+        cause, reason = "no_quorum", describe_missing_quorum(reachable_count, quorum)
+    elif not attempt.is_ready:
+        cause = "catching_up"
+        reason = "this peer is waiting for a quorum to confirm the newest decision"
+    elif report is None:
+        cause = "waiting_for_votes"
+        reason = "the round is waiting for votes; no count has reached this peer"
+    elif (report.progress.reachable_count or quorum) < quorum:
+        return "no_quorum", report.progress
+    else:
+        return ("deciding" if report.is_sealed else "waiting_for_votes"), report.progress
+    vote_count = 0 if report is None else report.progress.vote_count
+    if attempt is not None and attempt.voter.admitted_id is not None:
+        vote_count = max(1, vote_count)
+    return cause, Progress(vote_count, quorum, reachable_count, reason)

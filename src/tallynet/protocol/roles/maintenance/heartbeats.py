@@ -1,0 +1,226 @@
+"""Heartbeats up the relay tree, which are all that an idle peer sends.
+
+They keep an outbound-only peer connected to its parent, they carry heights, so that whichever side
+is behind finds out, and they count the reachable peers: each node reports the sum of its subtree,
+and the replies bring the root's sum back down. See journal/status.md.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from random import Random
+from typing import NamedTuple
+
+import numpy as np
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
+from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+
+class _Report(NamedTuple):
+    subtree_count: int
+    expiry: float
+
+
+@dataclass
+class _ServedNode:
+    """This peer's own node, or one for which heartbeats have addressed it as the server."""
+
+    node: int
+    fleet_count: int | None
+    grace_end: float  # until then, a child without a report counts as the last decision lists it
+    send_time: float  # of the next heartbeat
+    expiry: float = math.inf
+    reply_deadline: float = math.inf  # finite while the last heartbeat is unanswered
+    server: int | None = None  # of the parent node; None if every candidate is suspected
+    sent_count: int | None = None
+    # By child node, then by sender.
+    reports: defaultdict[int, dict[int, _Report]] = field(default_factory=lambda: defaultdict(dict))
+
+
+class Heartbeats:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, random: Random, history: History
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._identity = environment.identity
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._random = random
+        self._history = history
+        self._own: _ServedNode | None = None  # None while this peer is not registered
+        self._nodes: dict[int, _ServedNode] = {}
+        self._start_height(fleet_count=None)
+
+    @property
+    def reachable_count(self) -> int | None:
+        """The peers that are connected to the root of this peer's tree; None until it is known."""
+        return None if self._own is None else self._own.fleet_count
+
+    @property
+    def lacks_quorum(self) -> bool:
+        return self._is_below_quorum(self.reachable_count)
+
+    @property
+    def is_isolated(self) -> bool:
+        return self._own is not None and self._own.server is None
+
+    @property
+    def is_degraded(self) -> bool:
+        """Whether this peer's tree may be separate from the one that makes the decisions."""
+        own = self._own
+        return own is None or self.lacks_quorum or own.server != next(self._iterate_servers(own))
+
+    def handle_new_height(self) -> None:
+        self._start_height(len(self._history.epoch.layout.reachable))
+
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        epoch, now, fleet_count = self._history.epoch, self._clock.now, None
+        if heartbeat.height == epoch.height and sender in epoch.registry.members:
+            if max(heartbeat.node + 1, heartbeat.subtree_count) > len(epoch.layout.ranked):
+                raise RemoteProtocolError(f"the tree has no subtree that fits {heartbeat}")
+            served = self._ensure_node(epoch.layout.get_parent_node(heartbeat.node))
+            expiry = now + self._timing.heartbeat_timeout_seconds
+            served.reports[heartbeat.node][sender] = _Report(heartbeat.subtree_count, expiry)
+            if served is not self._own:
+                served.expiry = expiry
+            if served.node == ROOT_NODE:
+                self._set_fleet_count(served, self._count_subtree(served))
+            elif served.sent_count not in (None, self._count_subtree(served)):
+                served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
+                self._clock.schedule_check(served.send_time)
+            fleet_count = served.fleet_count
+        self._outbox.send_message(sender, HeartbeatReply(epoch.height, heartbeat.node, fleet_count))
+
+    def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
+        served = self._nodes.get(reply.node)
+        if served is None or sender != served.server:
+            return
+        served.reply_deadline = math.inf
+        self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
+        if reply.height == self._history.height and reply.fleet_count is not None:
+            self._set_fleet_count(served, reply.fleet_count)
+
+    def check_timeouts(self) -> None:
+        for served in list(self._nodes.values()):
+            if self._clock.now > served.expiry:
+                del self._nodes[served.node]
+            elif served.node != ROOT_NODE:
+                self._check_server(served)
+
+    def _start_height(self, fleet_count: int | None) -> None:
+        previous, now = self._own, self._clock.now
+        self._own, self._nodes = None, {}
+        if (node := self._history.epoch.layout.get_node(self._identity.index)) is None:
+            return
+        own = self._own = self._ensure_node(node)
+        own.fleet_count, own.server = fleet_count, self._find_server(own)
+        if previous is None:
+            own.send_time = now + self._random.uniform(0, self._timing.heartbeat_interval_seconds)
+        else:
+            own.send_time, own.reply_deadline = previous.send_time, math.inf
+        # A new parent cannot dial an outbound-only peer. The others spare the labels a handshake.
+        has_new_server = previous is None or previous.server != own.server
+        if has_new_server and not self._identity.certificate.accepts_inbound:
+            own.send_time = now
+
+    def _ensure_node(self, node: int) -> _ServedNode:
+        if node not in self._nodes:
+            now = self._clock.now
+            grace_end = now + self._timing.heartbeat_timeout_seconds
+            self._nodes[node] = _ServedNode(node, self.reachable_count, grace_end, send_time=now)
+            self._clock.schedule_check(now)
+        return self._nodes[node]
+
+    def _iterate_servers(self, served: _ServedNode) -> Iterator[int]:
+        epoch = self._history.epoch
+        if (parent := epoch.layout.get_parent_node(served.node)) == ROOT_NODE:
+            return epoch.layout.iterate_proposers(epoch.height)
+        return epoch.layout.iterate_node_candidates(parent)
+
+    def _find_server(self, served: _ServedNode) -> int | None:
+        suspected = self._detector.suspected
+        return next((peer for peer in self._iterate_servers(served) if peer not in suspected), None)
+
+    def _check_server(self, served: _ServedNode) -> None:
+        """Watch candidates only after a failure, since a watch wakes the peer on every tick."""
+        server, now = self._find_server(served), self._clock.now
+        if server != served.server or now >= served.send_time:
+            if server != next(self._iterate_servers(served)):
+                self._detector.select_peer(self._iterate_servers(served))  # pings the suspected
+            self._send_heartbeat(served, server)
+        self._clock.schedule_check(served.send_time)
+        if server is not None and self._clock.check_deadline(served.reply_deadline):
+            if self._detector.was_heard_since(server, now - self._timing.ping_interval_seconds):
+                served.reply_deadline = math.inf
+            else:
+                self._detector.ping_peers([server])
+                self._detector.select_peer(self._iterate_servers(served))
+
+    def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
+        now, count = self._clock.now, self._count_subtree(served)
+        deadline = now + self._timing.ping_interval_seconds
+        if server == served.server:
+            deadline = min(deadline, served.reply_deadline)
+        served.server, served.sent_count = server, count
+        served.send_time = now + self._timing.heartbeat_interval_seconds
+        served.reply_deadline = deadline
+        if server is None:
+            self._set_fleet_count(served, count)
+        else:
+            self._outbox.send_message(server, Heartbeat(self._history.height, served.node, count))
+
+    def _set_fleet_count(self, served: _ServedNode, count: int) -> None:
+        """A change travels down with the next replies, or at once if it crosses the quorum."""
+        was_below_quorum, served.fleet_count = self._is_below_quorum(served.fleet_count), count
+        if was_below_quorum != self._is_below_quorum(count):
+            self._outbox.notify_progress()
+            for child in served.reports:
+                reply = HeartbeatReply(self._history.height, child, count)
+                for sender in self._list_reports(served, child):
+                    self._outbox.send_message(sender, reply)
+
+    def _is_below_quorum(self, count: int | None) -> bool:
+        registry = self._history.epoch.registry
+        return count is not None and count < registry.compute_quorum(self._identity.settings)
+
+    def _list_reports(self, served: _ServedNode, child: int) -> dict[int, _Report]:
+        """Return the unexpired reports by sender, and discard the others."""
+        now, reports = self._clock.now, served.reports[child]
+        for sender in [sender for sender, report in reports.items() if now > report.expiry]:
+            del reports[sender]
+        return reports
+
+    def _count_subtree(self, served: _ServedNode) -> int:
+        children = self._history.epoch.layout.get_child_nodes(served.node)
+        return (served is self._own) + sum(self._count_child(served, child) for child in children)
+
+    def _count_child(self, served: _ServedNode, child: int) -> int:
+        layout, suspected = self._history.epoch.layout, self._detector.suspected
+        owner = layout.ranked[child]
+        if owner in suspected and not layout.get_child_nodes(child):
+            return 0
+        if reports := self._list_reports(served, child):
+            # As in a broadcast, a substitute serves the node only in place of a failed owner.
+            return max(
+                (sender not in suspected, sender == owner, report.subtree_count)
+                for sender, report in reports.items()
+            )[-1]
+        return self._count_listed_peers(child) if self._clock.now < served.grace_end else 0
+
+    def _count_listed_peers(self, node: int) -> int:
+        """Count the peers of a subtree that the last decision lists as reachable."""
+        layout = self._history.epoch.layout
+        is_listed = layout.reachable.build_mask(layout.placement.index_limit)
+        count, level = 0, range(node, node + 1)
+        while level:
+            count += int(is_listed[np.asarray(layout.ranked[level.start : level.stop])].sum())
+            first, last = layout.get_child_nodes(level[0]), layout.get_child_nodes(level[-1])
+            level = range(first.start, last.stop)
+        return count

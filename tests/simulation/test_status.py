@@ -1,0 +1,97 @@
+"""The status names the cause whenever the network cannot progress, also while it is idle."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    get_status,
+    list_running_peers,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+SETTLING_SECONDS = 90  # virtual; a count needs one heartbeat for each level to reach the leaves
+
+
+def start_fleet(server_count, phone_count):
+    members = [
+        replace(build_member(index), accepts_inbound=index < server_count)
+        for index in range(server_count + phone_count)
+    ]
+    return start_network(members)
+
+
+def collect_views(simulation, peers):
+    statuses = [get_status(simulation, peer) for peer in peers]
+    return {(status.cause, status.progress.reachable_count) for status in statuses}
+
+
+@pytest.mark.parametrize("is_silent", [False, True], ids=["stopped", "cut_off"])
+@pytest.mark.parametrize("seed", range(3))
+def test_idle_peers_report_a_lost_quorum_and_its_return(seed, is_silent):
+    simulation = start_fleet(24, 36)
+    lost = Random(seed).sample(range(60), 30)
+    others = sorted(set(range(60)) - set(lost))
+    assert collect_views(simulation, others) == {("waiting_for_votes", 60)}
+
+    cut = simulation.cut_off_peers(lost) if is_silent else simulation.stop_peers(lost)
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert collect_views(simulation, others) == {("no_quorum", 30)}
+    reason = get_status(simulation, others[0]).progress.reason
+    assert reason == "30 peers are reachable; a decision needs 36"
+
+    simulation.network.cuts.remove(cut) if is_silent else start_peers(simulation, lost)
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert collect_views(simulation, range(60)) == {("waiting_for_votes", 60)}
+
+
+def test_loss_of_the_inner_nodes_raises_no_false_alarm():
+    simulation = start_fleet(60, 0)
+    simulation.cut_off_peers(lost := list(simulation.chain.epoch.layout.ranked[:18]))
+    others = sorted(set(range(60)) - set(lost))
+    for _ in range(SETTLING_SECONDS):
+        simulation.scheduler.advance_time(1)
+        assert {cause for cause, _ in collect_views(simulation, others)} == {"waiting_for_votes"}
+    assert collect_views(simulation, others) == {("waiting_for_votes", 42)}
+
+
+def test_phones_without_a_server_report_their_isolation_and_their_votes():
+    simulation = start_fleet(2, 30)
+    simulation.stop_peers([0, 1])
+    submit_votes(simulation, range(2, 32))
+    simulation.scheduler.advance_time(20)
+    statuses = [get_status(simulation, peer) for peer in list_running_peers(simulation)]
+    assert {(status.cause, status.vote) for status in statuses} == {("isolated", "pending")}
+
+
+def test_idle_phone_sends_and_receives_one_message_per_interval():
+    simulation = start_fleet(4, 26)
+    simulation.scheduler.advance_time(60)
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(100)
+    assert counts.keys() == {Heartbeat, HeartbeatReply}
+    assert counts[Heartbeat] == counts[HeartbeatReply] <= 10 * 30
+
+
+def test_any_peer_learns_who_has_not_voted_and_who_is_unreachable():
+    simulation = start_fleet(10, 10)
+    admit_votes(simulation, [0, 1, 12])
+    simulation.stop_peers([3, 15])
+    simulation.scheduler.advance_time(20)
+    process, replies = simulation.nodes[19].process, []
+
+    def fetch_attendance():
+        replies.append(process.peer.fetch_attendance(process.clock.read_time()))
+        process.request_flush()
+        return replies[-1] is not None
+
+    simulation.wait_until(fetch_attendance, TIMEOUT_SECONDS, "the attendance")
+    assert (list(replies[-1].admitted), list(replies[-1].unreachable)) == ([0, 1, 12], [3, 15])
