@@ -55,7 +55,10 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     submit_votes(simulation, [0])
     simulation.scheduler.advance_time(60)  # the retransmissions have their longest interval now
     message_counts = count_sent_messages(simulation)
-    simulation.scheduler.advance_time(simulation.scenario.timing.max_retry_delay_seconds)
+    # Ticks lengthen the interval, so a window that began at an arbitrary time could be empty.
+    interval = simulation.scenario.timing.max_retry_delay_seconds
+    simulation.wait_until(lambda: message_counts[CloseRequest] > 0, 2 * interval, "a request")
+    simulation.scheduler.advance_time(interval - 0.5)
     assert 0 < message_counts[CloseRequest] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
 
 
