@@ -27,16 +27,18 @@ class InMemoryPeer:
     def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
         settings = structs.asdict(task.create_settings()) | status_changes
         self.status = SimpleNamespace(
-            last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
+            peer=0, last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
         )
         self.last_vote = None
         self.submitted_rounds = []
         self.errors = {"submit_vote": [], "get_labels": []}
+        self.participants = [0]
 
     def get_status(self):
         return self.status
 
-    def submit_vote(self, round_number, vote, timeout):
+    def submit_vote(self, round_number, vote, timeout, task_digest):
+        assert task_digest == self.status.task_digest
         self.submitted_rounds.append(round_number)
         self.last_vote = vote.tolist()
         if self.errors["submit_vote"]:
@@ -50,7 +52,12 @@ class InMemoryPeer:
 
     def get_record(self, round_number):
         return RoundRecord(
-            round=round_number, state="final", attempt=1, aborted_attempts=[], registered_count=1
+            round=round_number,
+            state="final",
+            attempt=1,
+            aborted_attempts=[],
+            registered_count=1,
+            participants=self.participants,
         )
 
 
@@ -64,8 +71,9 @@ class RecordingLearner:
         return np.array(self.vote)
 
     def distill_labels(self, probes, labels):
-        np.testing.assert_array_equal(probes, TASK.select_probes(labels[0]))
+        np.testing.assert_array_equal(probes[:2], TASK.select_probes(labels[0]))
         self.distilled_rounds.append(int(labels[0]))
+        self.last_labels = dict(zip(probes.tolist(), labels.tolist(), strict=True))
         if labels[0] == self.failing_round:
             self.failing_round = None
             raise MemoryError("injected")
@@ -103,12 +111,15 @@ def checkpoint_path(tmp_path, monkeypatch):
     return tmp_path / "model.npz"
 
 
-def test_restart_after_an_absence_distills_each_round_once_and_in_order(checkpoint_path):
+def test_late_learner_votes_in_the_open_round_and_distills_the_missed_ones_once(checkpoint_path):
     TrainingLoop(RecordingLearner(), TASK, InMemoryPeer(), checkpoint_path).run_until(2)
     learner, peer = RecordingLearner(), InMemoryPeer(last_final_round=5)
-    TrainingLoop(learner, TASK, peer, checkpoint_path).run_until(7)
-    assert learner.distilled_rounds == [1, 2, 3, 4, 5, 6, 7]
-    assert peer.submitted_rounds == [6, 7]
+    loop = TrainingLoop(learner, TASK, peer, checkpoint_path)
+    assert loop.run_round(last_round=7).record.round == 5
+    assert (learner.distilled_rounds, peer.submitted_rounds) == ([1, 2, 5], [6])
+    assert learner.last_labels == {4: 3, 5: 3, 6: 4, 7: 4, 8: 5, 9: 5}
+    loop.run_until(7)
+    assert (learner.distilled_rounds, peer.submitted_rounds) == ([1, 2, 5, 6, 7], [6, 6, 7])
     assert stat.S_IMODE(checkpoint_path.stat().st_mode) == 0o600
     assert list(checkpoint_path.parent.iterdir()) == [checkpoint_path]
 
@@ -209,7 +220,7 @@ def test_each_merge_is_applied_once_despite_a_failure_a_restart_and_an_absence(c
 
     learner, peer = MergingLearner(), InMemoryPeer(last_final_round=4, task=BRIDGE_TASK)
     TrainingLoop(learner, BRIDGE_TASK, peer, checkpoint_path).run_until(5)
-    assert learner.distilled_rounds == [1, -125, 2, 3, -123, 4, 5]
+    assert learner.distilled_rounds == [1, -125, 2, -123, 4, 5]
     assert peer.last_vote == [0, 1, -1]
 
 
@@ -228,3 +239,47 @@ def test_network_that_does_not_average_the_probes_of_the_bridge_is_refused(check
     peer = InMemoryPeer(task=BRIDGE_TASK, averaged_probe_count=0)
     with pytest.raises(OperatorError, match=r"0 of them averaged.*--averaged-probes 1 "):
         TrainingLoop(MergingLearner(), BRIDGE_TASK, peer, checkpoint_path)
+
+
+def test_catching_up_keeps_the_newest_label_of_each_probe(checkpoint_path):
+    task = replace(TASK, rotation_count=0)
+    learner, peer = RecordingLearner(), InMemoryPeer(last_final_round=9, task=task)
+    peer.get_labels = lambda number, timeout: np.array([[5, 6], [1, -1], [7, 7]][number - 1])
+    TrainingLoop(learner, task, peer, checkpoint_path).run_until(2)
+    assert (learner.last_labels, peer.submitted_rounds) == ({0: 1, 1: 6}, [])
+
+
+@pytest.mark.parametrize(
+    ("last_final_round", "error", "participants", "message"),
+    [
+        (0, api.RoundClosedError, [1, 2], "round 1 became final without this peer's vote"),
+        (0, api.AlreadyVotedError, [0], "round 1: this vote is not counted"),
+        (1, api.RoundClosedError, [1, 2], "round 1 was final before this learner could vote"),
+    ],
+)
+def test_vote_that_is_not_counted_is_logged(
+    checkpoint_path, caplog, last_final_round, error, participants, message
+):
+    peer = InMemoryPeer(last_final_round)
+    peer.errors["submit_vote"], peer.participants = [error(409, "", "")], participants
+    loop = TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path)
+    loop.run_round()
+    peer.errors["submit_vote"], peer.participants = [], [0]
+    loop.run_round()
+    assert [text.startswith(message) for text in caplog.messages] == [True]
+
+
+def test_loop_waits_for_its_peer_to_start(checkpoint_path):
+    peer, errors = InMemoryPeer(), [api.PeerUnreachableError("connection refused")] * 3
+
+    def get_status():
+        if errors:
+            raise errors.pop()
+        return peer.status
+
+    peer.get_status = get_status
+    with pytest.raises(OperatorError, match="the peer has no status after 0 s: connection refused"):
+        TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path, timeout_seconds=0)
+    assert (
+        TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path).run_round().record.round == 1
+    )

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from tallynet.errors import OperatorError
-from tallynet.learning.learner import Learner, State
+from tallynet.learning.learner import State, Stateful
 from tallynet.runtime.files import replace_file
 
 _HEADER_NAME = "header"
@@ -24,7 +24,7 @@ class CheckpointHeader(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-def save_checkpoint(path: Path, learner: Learner, header: CheckpointHeader) -> None:
+def save_checkpoint(path: Path, learner: Stateful, header: CheckpointHeader) -> None:
     """Write an .npz archive that only its owner can read. A crash leaves the old or the new one."""
     arrays = {_STATE_PREFIX + name: array for name, array in learner.get_state().items()}
     arrays[_HEADER_NAME] = np.array(msgspec.json.encode(header))
@@ -33,7 +33,7 @@ def save_checkpoint(path: Path, learner: Learner, header: CheckpointHeader) -> N
     replace_file(path, archive.getvalue())
 
 
-def restore_checkpoint(path: Path, learner: Learner, task_digest: str) -> CheckpointHeader:
+def restore_checkpoint(path: Path, learner: Stateful, task_digest: str) -> CheckpointHeader:
     """Give `learner` the state in `path`, if it was saved for the same task and learner type."""
     header, state = _read_checkpoint(path)
     for name, saved, expected in (

@@ -1,7 +1,7 @@
 """The interface between a model and the training loop."""
 
-from collections.abc import Mapping
-from typing import Any, Protocol
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
@@ -9,17 +9,39 @@ Array = NDArray[Any]
 State = Mapping[str, Array]
 
 
-class Learner(Protocol):
+class Stateful(Protocol):
+    def get_state(self) -> State:
+        """Return everything that the labels change, for the checkpoint."""
+
+    def set_state(self, state: State) -> None:
+        """Restore a result of `get_state`."""
+
+
+class Learner(Stateful, Protocol):
     """A classifier that holds its own private data. `probes` has one row per probe."""
 
     def predict_vote(self, probes: Array) -> Array:
         """Return an integer class index per probe, or `ABSTAIN` without private evidence."""
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
-        """Train on the final labels of one round. A label is `ABSTAIN` if no peer voted on it."""
+        """Train on final labels. A label is `ABSTAIN` if it had too few votes."""
 
-    def get_state(self) -> State:
-        """Return everything that `distill_labels` changes, for the checkpoint."""
 
-    def set_state(self, state: State) -> None:
-        """Restore a result of `get_state`."""
+class RoundLabels(NamedTuple):
+    """The result of a round, without the probes of a bridge."""
+
+    round: int
+    labels: Array
+    # floor(log2(votes / minimum_label_votes)), or -1 without a label. 0 if the minimum is 1.
+    count_exponents: Array
+
+
+@runtime_checkable
+class ScheduledLearner(Stateful, Protocol):
+    """A learner that derives each round's probes from its task and the previous round's labels."""
+
+    def create_vote(self, previous: RoundLabels | None) -> Array:
+        """Return the vote for the round after `previous`, or for round 1."""
+
+    def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
+        """Learn from the consecutive `rounds` that follow `previous`."""

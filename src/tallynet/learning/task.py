@@ -1,5 +1,6 @@
 """The public inputs that all learners of a network share."""
 
+import abc
 import hashlib
 import math
 from collections import Counter
@@ -18,8 +19,51 @@ from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Settings
 _HASH_BATCH_VALUE_COUNT = 2**20
 
 
+class BaseTask(abc.ABC):
+    """What a network must know of any task."""
+
+    class_count: int
+    probe_count: int  # per round, without the probes of the bridge
+    bridge: Bridge | None
+    minimum_label_votes: int
+
+    @abc.abstractmethod
+    def compute_digest(self) -> str:
+        """Return the value for `Settings.task_digest`."""
+
+    def has_digest(self, digest: str) -> bool:
+        return digest == self.compute_digest()
+
+    def create_settings(self) -> Settings:
+        """Return the default settings of a network for this task. A bridge's probes come last."""
+        bridge = self.bridge
+        averaged_probe_count = bridge.probe_count if bridge else 0
+        return Settings(
+            probe_count=self.probe_count + averaged_probe_count,
+            class_count=max(self.class_count, bridge.class_count if bridge else 0),
+            averaged_probe_count=averaged_probe_count,
+            task_digest=self.compute_digest(),
+        )
+
+    def format_init_options(self) -> str:
+        """Return the options of `tallynet cluster init` that create a network for this task."""
+        settings = self.create_settings()
+        options = f"--probes {settings.probe_count} --classes {settings.class_count}"
+        if self.bridge:
+            options += f" --averaged-probes {settings.averaged_probe_count}"
+        return f"{options} --task-digest {settings.task_digest}"
+
+
+def check_bridge_size(bridge: Bridge | None, probe_count: int) -> None:
+    if bridge and probe_count + bridge.probe_count > MAXIMUM_PROBE_COUNT:
+        raise ValueError(
+            f"a stripe of the bridge has {bridge.probe_count} values; expected at most "
+            f"{MAXIMUM_PROBE_COUNT - probe_count}, so raise the stripe count"
+        )
+
+
 @dataclass(eq=False, init=False, frozen=True)
-class Task:
+class Task(BaseTask):
     """The probes and the classes. Every peer must use equal values, which the digest verifies.
 
     The position of a name in `class_names` is its class index on every peer. `class_count` defaults
@@ -39,6 +83,7 @@ class Task:
     # if there is too little public data for more probes. See journal/bridge.md.
     bridge: Bridge | None
     column_names: tuple[str, ...]  # by default those of `probe_pool`, if it is a DataFrame
+    minimum_label_votes: int  # a setting of the network, and not part of the digest
 
     def __init__(
         self,
@@ -50,6 +95,7 @@ class Task:
         bridge: Bridge | None = None,
         *,
         column_names: tuple[str, ...] = (),
+        minimum_label_votes: SupportsIndex = 1,
     ) -> None:
         pool = convert_features("probe_pool", probe_pool)
         names = convert_names("class_names", class_names)
@@ -69,11 +115,7 @@ class Task:
             raise ValueError(f"class_names has {len(names)} names; class_count is {class_count}")
         if len(set(names)) < len(names):
             raise ValueError(f"class_names repeats {Counter(names).most_common(1)[0][0]!r}")
-        if bridge and probe_count + bridge.probe_count > MAXIMUM_PROBE_COUNT:
-            raise ValueError(
-                f"a stripe of the bridge has {bridge.probe_count} values; expected at most "
-                f"{MAXIMUM_PROBE_COUNT - probe_count}, so raise the stripe count"
-            )
+        check_bridge_size(bridge, probe_count)
         vars(self).update(
             probe_pool=pool,
             class_count=class_count,
@@ -82,6 +124,7 @@ class Task:
             class_names=names,
             bridge=bridge,
             column_names=column_names or get_column_names(probe_pool),
+            minimum_label_votes=_convert_count("minimum_label_votes", minimum_label_votes, 1),
         )
 
     def encode_targets(self, targets: ArrayLike) -> Array:
@@ -119,40 +162,24 @@ class Task:
             digest.update(values[start : start + _HASH_BATCH_VALUE_COUNT].astype(dtype).tobytes())
         return digest.hexdigest()
 
-    def create_settings(self) -> Settings:
-        """Return the default settings of a network for this task. A bridge's probes come last."""
-        bridge = self.bridge
-        averaged_probe_count = bridge.probe_count if bridge else 0
-        return Settings(
-            probe_count=self.probe_count + averaged_probe_count,
-            class_count=max(self.class_count, bridge.class_count if bridge else 0),
-            averaged_probe_count=averaged_probe_count,
-            task_digest=self.compute_digest(),
-        )
-
-    def format_init_options(self) -> str:
-        """Return the options of `tallynet cluster init` that create a network for this task."""
-        settings = self.create_settings()
-        options = f"--probes {settings.probe_count} --classes {settings.class_count}"
-        if self.bridge:
-            options += f" --averaged-probes {settings.averaged_probe_count}"
-        return f"{options} --task-digest {settings.task_digest}"
-
     def select_probes(self, round_number: int) -> Array:
-        """Return the probes of a round: a window of the pool that advances by `rotation_count`.
+        return np.asarray(self.probe_pool[self.select_pool_rows(round_number)])
+
+    def select_pool_rows(self, round_number: int) -> Array:
+        """Return the rows of a round: a window of the pool that advances by `rotation_count`.
 
         A probe keeps its index while it is in the window, so votes still compress against the
         previous labels.
         """
         if self.rotation_count == 0:
-            return self.probe_pool[: self.probe_count]
+            return np.arange(self.probe_count)
         positions = (round_number - 1) * self.rotation_count + np.arange(self.probe_count)
         # A golden-ratio stride spreads the new probes evenly over the slices of the tally.
         stride = round(0.618 * self.probe_count)
         while math.gcd(stride, self.probe_count) != 1:
             stride += 1
         order = np.argsort(positions % self.probe_count * stride % self.probe_count)
-        return np.asarray(self.probe_pool[positions[order] % len(self.probe_pool)])
+        return np.asarray(positions[order] % len(self.probe_pool))
 
 
 def _convert_count(name: str, value: SupportsIndex | None, default: int) -> int:

@@ -27,14 +27,18 @@ def split_words(line: str) -> list[str]:
 
 
 def read_messages(paths: Iterable[Path]) -> Iterator[list[str]]:
-    """Yield the words of each line of the UTF-8 files `paths`."""
+    return map(split_words, read_lines(paths))
+
+
+def read_lines(paths: Iterable[Path]) -> Iterator[str]:
+    """Yield each line of the UTF-8 files `paths`, without its line break."""
     for path in paths:
         try:
             with path.open(encoding="utf-8-sig") as file:
                 for line in file:
                     if "\0" in line:
                         raise OperatorError(f"{path} contains NUL bytes; expected UTF-8 text")
-                    yield split_words(line)
+                    yield line.removesuffix("\n")
         except UnicodeDecodeError as error:
             raise OperatorError(
                 f"{path} is not UTF-8 text (byte {error.object[error.start]:#04x}: "

@@ -7,7 +7,7 @@ training or a failing learner therefore cannot affect the peer's work for the ot
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -19,14 +19,15 @@ from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Mergeable
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
 from tallynet.learning.feature_learner import FeatureLearner
-from tallynet.learning.learner import Array, Learner
-from tallynet.learning.task import Task
+from tallynet.learning.learner import Array, Learner, RoundLabels, ScheduledLearner, Stateful
+from tallynet.learning.task import BaseTask, Task
 from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
 DEFAULT_TIMEOUT_SECONDS = 3600.0
 REQUEST_TIMEOUT_SECONDS = 30.0
 RETRY_DELAY_SECONDS = 0.5
+MAXIMUM_CATCH_UP_ROUND_COUNT = 200  # bounds the labels in memory
 
 _TRANSIENT_ERRORS = (
     api.PeerUnreachableError,
@@ -51,17 +52,23 @@ class RoundOutcome(NamedTuple):
     merged_row_count: int
 
 
+class _Vote(NamedTuple):
+    round: int
+    vector: Array
+    compute_seconds: float
+
+
 class TrainingLoop:
     """Resumes from `checkpoint_path` if that file exists.
 
-    `timeout_seconds` limits each wait for the peer. `report_acknowledgement` may be called more
-    than once per round.
+    `timeout_seconds` limits each wait for the peer, also for its start. `report_acknowledgement`
+    may be called more than once per round.
     """
 
     def __init__(
         self,
-        learner: Learner,
-        task: Task,
+        learner: Learner | ScheduledLearner,
+        task: BaseTask,
         client: api.Client,
         checkpoint_path: str | Path,
         *,
@@ -69,15 +76,16 @@ class TrainingLoop:
         report_acknowledgement: Callable[[api.Acknowledgement], None] = lambda _: None,
     ) -> None:
         self._learner = learner
+        self._steps = _adapt_learner(learner, task)
         self._task = task
         self._client = client
         self._checkpoint_path = Path(checkpoint_path)
         self._timeout_seconds = timeout_seconds
         self._report_acknowledgement = report_acknowledgement
+        self._vote: _Vote | None = None
+        self._recent_labels: dict[int, RoundLabels] = {}  # with the probes of the bridge
 
-        if isinstance(learner, FeatureLearner):
-            learner.check_task(task)
-        status = client.get_status()
+        status = self._status = self._retry_request("the peer has no status", client.get_status)
         _check_task(task, status)
         self._mergeable = _select_mergeable(learner, task)
         task_digest, network_digest = status.task_digest, status.genesis_digest
@@ -99,79 +107,158 @@ class TrainingLoop:
 
     def run_until(self, last_round: int) -> None:
         while self.completed_round < last_round:
-            self.run_round()
+            self.run_round(last_round)
 
-    def run_round(self) -> RoundOutcome:
-        """Complete the next round. After an exception, calling it again is safe."""
-        round_number = self.completed_round + 1
-        probes = self._task.select_probes(round_number)
-        status = self._retry_request(self._client.get_status)
-        is_final = status.last_final_round >= round_number
-        vote = None if is_final else self._predict_vote(round_number, probes)
-        start_time = time.monotonic()
-        all_labels = self._retry_request(lambda: self._exchange_vote(round_number, vote))
-        labels, bridge_labels = np.split(all_labels, [len(probes)])
-        seconds_to_labels = None if is_final else time.monotonic() - start_time
-        record = self._retry_request(lambda: self._get_final_record(round_number))
+    def run_round(self, last_round: int | None = None) -> RoundOutcome:
+        """Complete the next round. After an exception, calling it again is safe.
 
-        header = replace(self._header, round=round_number)
+        With `last_round`, a learner that is behind first votes in the open round, and then distills
+        all final rounds at once. Neither goes beyond `last_round`.
+        """
+        first_round = self.completed_round + 1
+        last_round = max(first_round, last_round or 0)
+        status = self._retry_round_request(first_round, self._client.get_status)
+        open_round = status.last_final_round + 1
+        seconds_to_labels = None
+        if open_round <= first_round:
+            vote = self._create_vote(first_round)
+            start_time = time.monotonic()
+            self._fetch_labels(first_round, vote)
+            seconds_to_labels = time.monotonic() - start_time
+        elif open_round <= last_round:
+            vote = self._create_vote(open_round)
+            self._retry_round_request(open_round, lambda: self._submit_vote(vote, timeout=0))
+
+        stop = min(open_round, last_round + 1, first_round + MAXIMUM_CATCH_UP_ROUND_COUNT)
+        numbers = range(first_round, max(stop, first_round + 1))
+        results = [self._fetch_labels(number) for number in numbers]
+        record = self._get_final_record(numbers[-1])
+        self._check_participation(numbers, record)
+        merged_row_count = self._learn_rounds(results)
+        labels = self._remove_bridge_probes(results[-1]).labels
+        return RoundOutcome(record, labels, seconds_to_labels, merged_row_count)
+
+    def _learn_rounds(self, results: list[RoundLabels]) -> int:
+        """Return the number of merged rows."""
+        header = replace(self._header, round=results[-1].round)
+        previous = self._fetch_previous_labels(results[0].round)
         try:
-            # The merge comes first, or it would overwrite what this round's training changes.
-            merged_row_count = self._merge_rows(round_number, bridge_labels)
-            with _wrap_learner_errors(self._learner, "distill_labels", round_number):
-                self._learner.distill_labels(probes, labels)
+            # The merges come first, or they would overwrite what the training changes.
+            merged_row_count = sum(map(self._merge_rows, results))
+            with _wrap_learner_errors(self._learner, "distill_labels", header.round):
+                self._steps.learn_rounds(previous, map(self._remove_bridge_probes, results))
             save_checkpoint(self._checkpoint_path, self._learner, header)
         except BaseException:
-            # Discard the partial update, or a second call would train on this round twice.
+            # Discard the partial update, or a second call would train on these rounds twice.
             header = restore_checkpoint(self._checkpoint_path, self._learner, header.task_digest)
             raise
         finally:
             self._header = header
-        return RoundOutcome(record, labels, seconds_to_labels, merged_row_count)
+        return merged_row_count
 
-    def _predict_vote(self, round_number: int, probes: Array) -> Array:
-        with _wrap_learner_errors(self._learner, "predict_vote", round_number):
-            vote = api.convert_vote(self._learner.predict_vote(probes))
-            if len(vote) != len(probes):
-                raise VectorLengthError(f"vote has {len(vote)} elements; expected {len(probes)}")
-            check_class_range(vote, self._task.class_count)
-        if (bridge := self._task.bridge) is None:
-            return vote
-        if self._mergeable is None:
-            return np.pad(vote, (0, bridge.probe_count), constant_values=ABSTAIN)
+    def _create_vote(self, round_number: int) -> _Vote:
+        if self._vote is None or self._vote.round != round_number:
+            previous = self._fetch_previous_labels(round_number)
+            start_time = time.monotonic()
+            with _wrap_learner_errors(self._learner, "predict_vote", round_number):
+                vector = api.convert_vote(self._steps.create_vote(previous))
+                if len(vector) != (probe_count := self._task.probe_count):
+                    raise VectorLengthError(
+                        f"vote has {len(vector)} elements; expected {probe_count}"
+                    )
+                check_class_range(vector, self._task.class_count)
+            vector = np.concatenate([vector, self._create_bridge_vote(round_number)])
+            self._vote = _Vote(round_number, vector, time.monotonic() - start_time)
+        return self._vote
+
+    def _create_bridge_vote(self, round_number: int) -> Array:
+        bridge = self._task.bridge
+        if bridge is None or self._mergeable is None:
+            return np.full(bridge.probe_count if bridge else 0, ABSTAIN, np.int32)
         previous_labels = None
         if round_number > 1:
-            labels = self._retry_request(lambda: self._exchange_vote(round_number - 1, vote=None))
-            previous_labels = labels[len(probes) :]
+            previous_labels = self._fetch_labels(round_number - 1).labels[self._task.probe_count :]
         with _wrap_learner_errors(self._learner, "get_rows", round_number):
-            bridge_vote = bridge.create_vote(self._mergeable, round_number, previous_labels)
-        return np.concatenate([vote, bridge_vote])
+            return bridge.create_vote(self._mergeable, round_number, previous_labels)
 
-    def _merge_rows(self, round_number: int, bridge_labels: Array) -> int:
+    def _merge_rows(self, result: RoundLabels) -> int:
         if self._task.bridge is None or self._mergeable is None:
             return 0
-        with _wrap_learner_errors(self._learner, "set_rows", round_number):
-            return self._task.bridge.apply_labels(self._mergeable, round_number, bridge_labels)
+        with _wrap_learner_errors(self._learner, "set_rows", result.round):
+            labels = result.labels[self._task.probe_count :]
+            return self._task.bridge.apply_labels(self._mergeable, result.round, labels)
 
-    def _exchange_vote(self, round_number: int, vote: Array | None) -> Array:
+    def _remove_bridge_probes(self, result: RoundLabels) -> RoundLabels:
+        count = self._task.probe_count
+        return RoundLabels(result.round, result.labels[:count], result.count_exponents[:count])
+
+    def _fetch_previous_labels(self, round_number: int) -> RoundLabels | None:
+        if round_number == 1:
+            return None
+        return self._remove_bridge_probes(self._fetch_labels(round_number - 1))
+
+    def _fetch_labels(self, round_number: int, vote: _Vote | None = None) -> RoundLabels:
         """Submit `vote` before each wait: the peer may have restarted with an empty disk."""
         timeout = min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)
-        if vote is not None:
-            # AlreadyVotedError: the vote from before a restart of the learner stands.
-            with contextlib.suppress(
-                api.AlreadyVotedError, api.RoundClosedError, api.VotePendingError
-            ):
-                self._report_acknowledgement(self._client.submit_vote(round_number, vote, timeout))
-        return self._client.get_labels(round_number, timeout)
+
+        def request_labels() -> RoundLabels:
+            if vote is not None:
+                self._submit_vote(vote, timeout)
+            labels = self._client.get_labels(round_number, timeout)
+            return RoundLabels(round_number, labels, labels.clip(max=0).astype(np.int8))
+
+        if round_number not in self._recent_labels:
+            result = self._retry_round_request(round_number, request_labels)
+            self._recent_labels = dict([*self._recent_labels.items(), (round_number, result)][-2:])
+        return self._recent_labels[round_number]
+
+    def _submit_vote(self, vote: _Vote, timeout: float) -> None:
+        task_digest = self._status.task_digest
+        try:
+            acknowledgement = self._client.submit_vote(
+                vote.round, vote.vector, timeout, task_digest
+            )
+        except api.AlreadyVotedError:
+            _logger.warning(
+                "round %d: this vote is not counted, because the peer already has another: "
+                "from before a restart of this learner, or from a second learner",
+                vote.round,
+            )
+        except (api.RoundClosedError, api.VotePendingError):
+            pass  # `_check_participation` reports a vote that the final record lacks
+        else:
+            self._report_acknowledgement(acknowledgement)
+
+    def _check_participation(self, round_numbers: range, last_record: RoundRecord) -> None:
+        if self._status.peer in last_record.participants:
+            return
+        if self._vote is not None and self._vote.round == last_record.round:
+            _logger.warning(
+                "round %d became final without this peer's vote, which took %.1f s to compute; "
+                "a round waits only for the network's straggler timeout",
+                last_record.round,
+                self._vote.compute_seconds,
+            )
+        else:
+            _logger.warning(
+                "round %d was final before this learner could vote in it; rounds to distill: %d",
+                last_record.round,
+                len(round_numbers),
+            )
 
     def _get_final_record(self, round_number: int) -> RoundRecord:
-        record = self._client.get_record(round_number)
-        if record.state != "final":  # the peer restarted with an old disk after it sent the labels
-            raise api.NotFinalError(404, "not_final", f"round {round_number} is {record.state}")
-        return record
+        def request_record() -> RoundRecord:
+            record = self._client.get_record(round_number)
+            if record.state != "final":  # the peer restarted with an old disk since the labels
+                raise api.NotFinalError(404, "not_final", f"round {round_number} is {record.state}")
+            return record
 
-    def _retry_request(self, request: Callable[[], _Result]) -> _Result:
-        round_number = self.completed_round + 1
+        return self._retry_round_request(round_number, request_record)
+
+    def _retry_round_request(self, round_number: int, request: Callable[[], _Result]) -> _Result:
+        return self._retry_request(f"round {round_number} has no labels", request)
+
+    def _retry_request(self, condition: str, request: Callable[[], _Result]) -> _Result:
         deadline = time.monotonic() + self._timeout_seconds
         logged_type: type | None = None
         while True:
@@ -180,16 +267,48 @@ class TrainingLoop:
             except _TRANSIENT_ERRORS as error:
                 if time.monotonic() >= deadline:
                     raise OperatorError(
-                        f"round {round_number} has no labels after {self._timeout_seconds:g} s: "
-                        f"{error}"
+                        f"{condition} after {self._timeout_seconds:g} s: {error}"
                     ) from error
                 if type(error) is not logged_type:
                     logged_type = type(error)
-                    _logger.info("round %d: waiting: %s", round_number, error)
+                    _logger.info("waiting, because %s: %s", condition, error)
                 time.sleep(RETRY_DELAY_SECONDS)
 
 
-def _check_task(task: Task, status: api.PeerStatus) -> None:
+class _FixedProbeSteps:
+    """Drives a `Learner` with the probes of a `Task`."""
+
+    def __init__(self, learner: Learner, task: Task) -> None:
+        self._learner = learner
+        self._task = task
+
+    def create_vote(self, previous: RoundLabels | None) -> Array:
+        round_number = previous.round + 1 if previous else 1
+        return self._learner.predict_vote(self._task.select_probes(round_number))
+
+    def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
+        """Distill once, from the newest label that each probe received."""
+        results = list(rounds)[::-1]
+        rows = np.concatenate([self._task.select_pool_rows(result.round) for result in results])
+        labels = np.concatenate([result.labels for result in results])
+        order = np.argsort(labels == ABSTAIN, kind="stable")
+        indices = np.sort(order[np.unique(rows[order], return_index=True)[1]])
+        self._learner.distill_labels(self._task.probe_pool[rows[indices]], labels[indices])
+
+
+def _adapt_learner(
+    learner: Learner | ScheduledLearner, task: BaseTask
+) -> ScheduledLearner | _FixedProbeSteps:
+    if isinstance(learner, ScheduledLearner):
+        return learner
+    if not isinstance(task, Task):
+        raise TypeError(f"{type(learner).__name__} needs a Task; got {type(task).__name__}")
+    if isinstance(learner, FeatureLearner):
+        learner.check_task(task)
+    return _FixedProbeSteps(learner, task)
+
+
+def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
     settings = task.create_settings()
     names = ("probe_count", "class_count", "averaged_probe_count")
     has_equal_sizes = all(getattr(status, name) == getattr(settings, name) for name in names)
@@ -202,7 +321,7 @@ def _check_task(task: Task, status: api.PeerStatus) -> None:
         )
 
 
-def _select_mergeable(learner: Learner, task: Task) -> Mergeable | None:
+def _select_mergeable(learner: Stateful, task: BaseTask) -> Mergeable | None:
     """Return `learner` if it has the architecture of the task's bridge."""
     if task.bridge is None:
         return None
@@ -220,7 +339,7 @@ def _select_mergeable(learner: Learner, task: Task) -> Mergeable | None:
 
 
 @contextlib.contextmanager
-def _wrap_learner_errors(learner: Learner, method_name: str, round_number: int) -> Iterator[None]:
+def _wrap_learner_errors(learner: Stateful, method_name: str, round_number: int) -> Iterator[None]:
     try:
         yield
     except Exception as error:
