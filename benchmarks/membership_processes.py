@@ -22,9 +22,9 @@ from tallynet.cluster.enrollment import Certificates, create_request, install_ce
 from tallynet.cluster.launcher import run_cluster
 from tallynet.cluster.processes import build_peer_command, find_peer_processes
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry, build_loopback_roster
-from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.documents import read_document
+from tallynet.runtime.signals import interrupt_on_termination
 
 TIMEOUT_SECONDS = 300
 SETTINGS = Settings(probe_count=1_000, class_count=100, straggler_timeout_seconds=TIMEOUT_SECONDS)

@@ -35,8 +35,8 @@ from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import DEFAULT_FIRST_API_PORT, DEFAULT_FIRST_PORT, RosterEntry
-from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.protocol.genesis import Settings
+from tallynet.runtime.signals import interrupt_on_termination
 
 TIMEOUT_SECONDS = 300
 SETTINGS = Settings(straggler_timeout_seconds=TIMEOUT_SECONDS)

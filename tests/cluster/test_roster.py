@@ -2,12 +2,20 @@
 
 import pytest
 
-from tallynet.cluster import roster
-from tallynet.cluster.roster import RosterEntry, RosterError, build_loopback_roster, read_roster
+from tallynet.cluster import roster_file
+from tallynet.cluster.roster import (
+    RosterEntry,
+    RosterError,
+    build_loopback_roster,
+    validate_reachability,
+)
+from tallynet.cluster.roster_file import read_roster
+from tallynet.errors import OperatorError
 
 HEADER = "host,port,api_port,uplink_kbps,downlink_kbps,cohort,outbound_only\n"
 ROWS = "127.0.0.2,7000,11000,256,1000,日本語,no\nphone.example,7000,11001,,,português,yes\n"
 CLEAN = HEADER + ROWS
+NOTES_HEADER = "host,port,api_port,notes\n"
 EXPECTED_ENTRIES = [
     RosterEntry("127.0.0.2", 7000, 11000, 256, 1000, "日本語"),
     RosterEntry("phone.example", 7000, 11001, 0, 0, "português", outbound_only=True),
@@ -29,6 +37,14 @@ SPELLINGS = {
     "unrelated column": "remarks," + CLEAN.rstrip().replace("\n", '\n"new, fast",'),
     "decimal cell format": CLEAN.replace("7000", "7000.00"),
     "decomposed accent": CLEAN.replace("ê", "e\u0302"),
+    "index column": "," + HEADER + "".join(f"{i},{r}" for i, r in enumerate(ROWS.splitlines(True))),
+    "final dot": CLEAN.replace("phone.example", "phone.example."),
+    "IPv4-mapped address": CLEAN.replace("127.0.0.2", "[::ffff:127.0.0.2]"),
+    "exponents": CLEAN.replace("7000", "7.000E+03").replace(",1000,", ",1e3,"),
+    "digit groups": CLEAN.replace("11000", "11\u202f000").replace("7000", "7'000"),
+    "missing values": CLEAN.replace(",,,", ",NA,nan,").replace("yes", "1.0"),
+    "line break in a cell": "notes," + CLEAN.rstrip().replace("\n", '\n"5"" screen,\n1, 2" ,'),
+    "quote inside a cell": "notes," + CLEAN.rstrip().replace("\n", '\n5" screen,'),
 }
 
 
@@ -36,7 +52,7 @@ SPELLINGS = {
 def read_text(tmp_path):
     def write_and_read(text, encoding="utf-8"):
         (path := tmp_path / "roster.csv").write_bytes(text.encode(encoding))
-        return read_roster(path)
+        return read_roster(path).entries
 
     return write_and_read
 
@@ -87,18 +103,61 @@ def test_phones_without_an_address_may_use_equal_api_ports(read_text):
         (CLEAN.replace("日本語", "Português"), "row 3: cohort is 'português', and row 2 has 'Port"),
         (HEADER + "a,1,2\nA,1,3", "row 3: port 1 on host a duplicates port in row 2"),
         (HEADER + "127.0.0.2,1,2\n127.0.0.3,1,2", "row 3: api_port 2 on host 127.0.0.3 duplicates"),
-        (HEADER + "127.0.0.1,1,1", "row 2: port 1 on host 127.0.0.1 duplicates api_port in row 2"),
+        (HEADER + "127.0.0.1,1,1", "row 2: port and api_port on host 127.0.0.1 are both 1"),
+        (HEADER + "localhost,1,2\n127.0.0.1,1,3", "row 3: port 1 on host 127.0.0.1 duplicates"),
+        (NOTES_HEADER + 'a,1,2,"old\nb,1,2,new\n', 'row 2: a double quote (") is not closed'),
+        (NOTES_HEADER + 'a,1,2,x\nb,1,2,"old', 'row 3: a double quote (") is not closed'),
+        (NOTES_HEADER + 'a,1,2,"\nb,1,2,x\nc,1,2,"\nd,1,2', 'row 2: a double quote (") is not'),
+        ('notes,host,port,api_port\n"old,a,1,2\n15",b,1,2', "joins 2 rows into one"),
+        (NOTES_HEADER + 'a,1,2,"' + "b,1,2,x\n" * 20_000, 'row 2: a double quote (") is not'),
+        ('"Fleet\n' + CLEAN, 'row 1: a double quote (") is not closed'),
+        (CLEAN.replace("11000", "1.10E+04"), "row 2: api_port is '1.10E+04'"),
+        (CLEAN.replace("256", "2.565E+02"), "row 2: uplink_kbps is '2.565E+02'"),
+        (CLEAN.replace("127.0.0.2", "10.1"), "row 2: host is '10.1'"),
+        (CLEAN.replace("127.0.0.2", "224.0.0.1"), "expected the address of one machine"),
+        (CLEAN.replace("127.0.0.2", "fe80::1"), "which is link-local"),
     ],
+    ids=lambda text: text[-40:],
 )
 def test_error_names_the_cause(read_text, text, expected_message):
-    with pytest.raises(RosterError) as raised:
+    with pytest.raises(OperatorError) as raised:
         read_text(text)
     assert expected_message in str(raised.value)
 
 
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be", "windows-1252"])
+def test_encodings_of_excel_are_read(read_text, encoding):
+    byte_order_mark = "\ufeff" if encoding == "utf-16-be" else ""
+    entries = read_text(byte_order_mark + CLEAN.replace("日本語", "français €"), encoding)
+    assert [entry.cohort for entry in entries] == ["français €", "português"]
+
+
 def test_other_encoding_is_refused(read_text):
-    with pytest.raises(RosterError, match="not UTF-8"):
-        read_text(CLEAN, "utf-16")
+    with pytest.raises(OperatorError, match="not UTF-8, UTF-16 or Windows-1252"):
+        read_text(CLEAN.replace("português", "西"), "shift-jis")
+
+
+def test_unrelated_columns_are_ignored_and_reported(tmp_path):
+    (path := tmp_path / "roster.csv").write_text("Cost,host,port,api_port,color\n5,3f2a9c,1,2,red")
+    assert read_roster(path) == ([RosterEntry("3f2a9c", 1, 2)], ["cost", "color"])
+
+
+@pytest.mark.parametrize("name", ["cohrot", "cohorts", "uplink", "upload_kbps", "OutboundOnly"])
+def test_misspelled_column_is_refused(read_text, name):
+    with pytest.raises(OperatorError, match=f"column '{name.lower()}' is unknown; name it"):
+        read_text(f"host,port,api_port,{name}\na,1,2,1")
+
+
+@pytest.mark.parametrize(
+    ("hosts", "expected_message"),
+    [
+        (("192.0.2.77", "2001:db8::1"), "192.0.2.77 is IPv4 and host 2001:db8::1 is IPv6"),
+        (("localhost", "203.0.113.77"), "localhost is a loopback address, which host 203.0"),
+    ],
+)
+def test_addresses_that_can_never_connect_are_refused(hosts, expected_message):
+    with pytest.raises(RosterError, match=expected_message):
+        validate_reachability([RosterEntry(host, 1, 2) for host in hosts])
 
 
 @pytest.mark.parametrize(
@@ -106,8 +165,8 @@ def test_other_encoding_is_refused(read_text):
     [("MAX_ROSTER_BYTES", "exceeds 1 bytes"), ("MAX_PEER_COUNT", "row 3: the limit is 1 peers")],
 )
 def test_size_is_limited(read_text, monkeypatch, limit, expected_message):
-    monkeypatch.setattr(roster, limit, 1)
-    with pytest.raises(RosterError, match=expected_message):
+    monkeypatch.setattr(roster_file, limit, 1)
+    with pytest.raises(OperatorError, match=expected_message):
         read_text(CLEAN)
 
 

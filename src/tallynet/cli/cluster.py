@@ -22,12 +22,13 @@ from tallynet.cluster.creation import create_cluster, export_cluster
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
-from tallynet.cluster.signals import interrupt_on_termination
+from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()
+MAX_LISTED_NAME_COUNT = 20
 
 
 @click.group()
@@ -112,13 +113,12 @@ def initialize_cluster(
     elif first_port or first_api_port:
         raise click.UsageError("--first-port and --first-api-port need --peers, not --roster.")
     else:
-        entries = roster.read_roster(roster_path)
+        entries = _read_entries(roster_path)
     try:
         settings = Settings(**setting_values)
     except ValueError as error:
         raise click.UsageError(str(error)) from error
-    with interrupt_on_termination():
-        create_cluster(directory, entries, settings)
+    create_cluster(directory, entries, settings)
     click.echo(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"
         f"{directory / OPERATOR_KEY_NAME} signs joins and removals; copy it to no peer."
@@ -198,9 +198,19 @@ def stop_peers(selection: Cluster, timeout: float) -> None:
 @click.argument("output_directory", type=OUTPUT_DIRECTORY)
 def export_peers(selection: Cluster, output_directory: Path) -> None:
     """Copy peers of DIRECTORY to a new cluster directory that has no operator key."""
-    with interrupt_on_termination():
-        export_cluster(selection, output_directory)
+    export_cluster(selection, output_directory)
     click.echo(f"Copied {format_count(len(selection.peers), 'peer')} to {output_directory}.")
+
+
+def _read_entries(roster_path: Path) -> list[roster.RosterEntry]:
+    """Report what was ignored, and the cohorts, whose names would show a wrong encoding."""
+    entries, ignored_columns = read_roster(roster_path)
+    cohorts = list(dict.fromkeys(entry.cohort for entry in entries if entry.cohort))
+    for title, names in (("Ignored columns", ignored_columns), ("Cohorts", cohorts)):
+        if names:
+            ellipsis = ", ..." if len(names) > MAX_LISTED_NAME_COUNT else ""
+            click.echo(f"{title}: {', '.join(names[:MAX_LISTED_NAME_COUNT])}{ellipsis}", err=True)
+    return entries
 
 
 def _list_columns(peer: PeerReport) -> tuple[object, ...]:

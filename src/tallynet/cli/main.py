@@ -6,6 +6,7 @@ from typing import cast
 import click
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.signals import interrupt_on_termination
 
 SUBCOMMANDS = {
     "audit": "tallynet.cli.audit:verify_round",
@@ -35,11 +36,14 @@ class LazyGroup(click.Group):
     def invoke(self, ctx: click.Context) -> object:
         """Print an expected failure as one message, without a traceback, and exit with 1."""
         try:
-            return super().invoke(ctx)
+            with interrupt_on_termination():
+                return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click exits silently if the reader of the standard output has exited
         except (OperatorError, OSError) as error:
             raise click.ClickException(str(error)) from error
+        except MemoryError as error:
+            raise click.ClickException(f"out of memory. {error}") from error
 
 
 @click.group(cls=LazyGroup, context_settings={"show_default": True, "max_content_width": 100})

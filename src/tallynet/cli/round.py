@@ -1,5 +1,6 @@
 """`tallynet round`."""
 
+import io
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from tallynet.cli.options import (
 )
 from tallynet.client import Client, load_vote
 from tallynet.runtime.documents import encode_document
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
 
 def add_round_parameters(command: Callable[..., None]) -> Callable[..., None]:
@@ -65,8 +67,8 @@ def print_record(peer_directory: Path, round_number: int, timeout: float) -> Non
 def save_labels(peer_directory: Path, round_number: int, timeout: float, output_path: Path) -> None:
     """Save the final labels for `numpy.load`."""
     labels = Client.from_peer_directory(peer_directory).get_labels(round_number, timeout)
-    with output_path.open("wb") as file:
-        np.save(file, labels)
+    np.save(content := io.BytesIO(), labels)
+    replace_file(output_path, content.getvalue(), PUBLIC_FILE_MODE)
 
 
 @round_group.command("tally")
@@ -84,4 +86,5 @@ def save_tally(
 ) -> None:
     """Save the final counts for `scipy.sparse.load_npz`."""
     client = Client.from_peer_directory(peer_directory)
-    output_path.write_bytes(client.get_tally_npz(round_number, start, stop, timeout))
+    content = client.get_tally_npz(round_number, start, stop, timeout)
+    replace_file(output_path, content, PUBLIC_FILE_MODE)

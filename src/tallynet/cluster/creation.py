@@ -17,8 +17,7 @@ from tallynet.cluster.manifest import (
     write_manifest,
 )
 from tallynet.cluster.processes import require_stopped
-from tallynet.cluster.roster import RosterEntry
-from tallynet.errors import OperatorError
+from tallynet.cluster.roster import RosterEntry, validate_reachability
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, create_peer_directory
 from tallynet.runtime.files import stage_directory, write_new_file
@@ -46,8 +45,7 @@ def build_peer_config(member: Member, api_port: int) -> PeerConfig:
 
 def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Settings) -> Cluster:
     """Create the keys and the directory of every peer. A failure leaves `directory` unchanged."""
-    if all(entry.outbound_only for entry in roster):
-        raise OperatorError("the roster has no peer that accepts inbound connections")
+    validate_reachability(roster)
     with stage_directory(directory) as staging_path:
         operator_key = generate_operator_key()
         keys = [generate_peer_key() for _ in roster]

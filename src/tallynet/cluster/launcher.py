@@ -18,9 +18,9 @@ from tallynet.cluster.processes import (
     stop_processes,
 )
 from tallynet.cluster.removals import RemovalReader
-from tallynet.cluster.signals import defer_interruption, interrupt_on_termination
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
 from tallynet.errors import OperatorError
+from tallynet.runtime.signals import defer_interruption, interrupt_on_termination
 
 START_TIMEOUT_SECONDS = 600.0
 MINIMUM_POLL_INTERVAL_SECONDS = 0.1

@@ -1,17 +1,14 @@
-"""Read the CSV file that lists the peers of a new network, as a spreadsheet saves it."""
+"""The addresses and link hints of the peers of a new network, or of a device that joins one."""
 
-import csv
-import difflib
-import io
-import ipaddress
 import re
 import unicodedata
-from collections.abc import Iterable, Iterator, Mapping
-from pathlib import Path
+from collections.abc import Sequence
 
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.hosts import is_loopback_host, parse_address
+from tallynet.runtime.sockets import is_local_address
 
 LOOPBACK_HOST = "127.0.0.1"
 ANY_HOST = "0.0.0.0"
@@ -22,25 +19,20 @@ DEFAULT_FIRST_API_PORT = 11_000
 MAX_PORT = 65_535
 MAX_RATE_KBPS = 10**9
 MAX_COHORT_LENGTH = 64
-MAX_ROSTER_BYTES = 16 * 2**20
 MAX_PEER_COUNT = 65_536
 
-REQUIRED_COLUMNS = ("host", "port", "api_port")
-COLUMNS = (*REQUIRED_COLUMNS, "uplink_kbps", "downlink_kbps", "cohort", "outbound_only")
-DELIMITERS = ",;\t|"
-BOOLEANS = dict.fromkeys(("1", "true", "yes", "y", "x"), True) | dict.fromkeys(
-    ("", "0", "false", "no", "n"), False
+# A resolver reads a name that ends in a number, such as "10.1" or "0x7f", as an IPv4 address.
+HOST_NAME = re.compile(
+    r"(?:[a-z0-9_][a-z0-9_-]{0,62}\.)*(?!(?:[0-9]+|0x[0-9a-f]*)$)[a-z0-9_][a-z0-9_-]{0,62}"
 )
-HOST_NAME = re.compile(r"(?:[a-z0-9_][a-z0-9_-]{0,62}\.)*[a-z_][a-z0-9_-]{0,62}")
-# "7000.0" and "7000,00" are integers in a decimal cell format. "7.000" is ambiguous.
-INTEGER = re.compile(r"([0-9]{1,10})(?:[.,]00?)?")
+_INVALID_COHORT_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
 
 class RosterError(OperatorError):
     """The description of the peers is invalid."""
 
 
-class RosterEntry(Struct, frozen=True):
+class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
     """The addresses and link hints of one peer."""
 
     host: str
@@ -59,6 +51,8 @@ class RosterEntry(Struct, frozen=True):
                 f"host is {self.host}; expected an address that other peers can connect to, "
                 "unless the peer is outbound-only"
             )
+        if self.host == LOOPBACK_HOST and self.port == self.api_port and not self.outbound_only:
+            raise RosterError(f"port and api_port on host {self.host} are both {self.port}")
         limits = {
             "port": (1, MAX_PORT),
             "api_port": (1, MAX_PORT),
@@ -68,7 +62,7 @@ class RosterEntry(Struct, frozen=True):
         for name, (minimum, maximum) in limits.items():
             if not minimum <= (value := getattr(self, name)) <= maximum:
                 raise RosterError(f"{name} is {value}; expected {minimum} to {maximum}")
-        if len(self.cohort) > MAX_COHORT_LENGTH or re.search(r"[\x00-\x1f\x7f-\x9f]", self.cohort):
+        if len(self.cohort) > MAX_COHORT_LENGTH or _INVALID_COHORT_CHARACTER.search(self.cohort):
             raise RosterError(
                 f"cohort is {self.cohort!r}; expected at most {MAX_COHORT_LENGTH} characters "
                 "and no control characters"
@@ -77,12 +71,17 @@ class RosterEntry(Struct, frozen=True):
 
 def normalize_host(host: str) -> str:
     """Return the canonical spelling of an IP address or a host name."""
-    try:
-        return str(ipaddress.ip_address(host))
-    except ValueError:
-        if len(host) > 253 or not HOST_NAME.fullmatch(host.lower()):
-            raise RosterError(f"host is {host!r}; expected an IP address or a host name") from None
-        return host.lower()
+    name = host.strip().removesuffix(".")
+    is_bracketed = name.startswith("[") and name.endswith("]")
+    if (address := parse_address(name[1:-1] if is_bracketed else name)) is None:
+        if len(name) > 253 or not HOST_NAME.fullmatch(name.lower()):
+            raise RosterError(f"host is {host!r}; expected an IP address or a host name")
+        return name.lower()
+    if address.is_multicast or str(address) == "255.255.255.255":
+        raise RosterError(f"host is {host!r}; expected the address of one machine")
+    if address.version == 6 and address.is_link_local and "%" not in name:
+        raise RosterError(f"host is {host!r}, which is link-local; expected a routable address")
+    return str(address)
 
 
 def normalize_cohort(cohort: str) -> str:
@@ -110,132 +109,21 @@ def build_loopback_roster(
     ]
 
 
-def read_roster(path: Path) -> list[RosterEntry]:
-    """Return one entry for each data row of `path`; row order gives the peer index."""
-    with path.open("rb") as file:
-        data = file.read(MAX_ROSTER_BYTES + 1)
-    try:
-        if len(data) > MAX_ROSTER_BYTES:
-            raise RosterError(f"the file exceeds {MAX_ROSTER_BYTES} bytes")
-        return _parse_roster(data.decode("utf-8-sig"))
-    except UnicodeDecodeError as error:
-        raise RosterError(f"{path}: the file is not UTF-8; save it as 'CSV UTF-8'") from error
-    except (RosterError, csv.Error) as error:
-        raise RosterError(f"{path}: {error}") from error
-
-
-def _parse_roster(text: str) -> list[RosterEntry]:
-    header_number, columns, rows = _find_header(text)
-    _validate_columns(header_number, columns)
-    entries: dict[int, RosterEntry] = {}
-    for row_number, cells in rows:
-        if len(entries) == MAX_PEER_COUNT:
-            raise RosterError(f"row {row_number}: the limit is {MAX_PEER_COUNT} peers")
-        try:
-            entries[row_number] = _parse_entry(columns, cells)
-        except RosterError as error:
-            raise RosterError(f"row {row_number}: {error}") from error
-    if not entries:
-        raise RosterError(f"no peer is listed below the header in row {header_number}")
-    _validate_unique_addresses(entries)
-    _validate_cohort_spellings(entries)
-    return list(entries.values())
-
-
-def _read_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield the number and the stripped cells of each row that is not empty."""
-    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
-    for row_number, row in enumerate(reader, start=1):
-        if any(cells := [cell.strip() for cell in row]):
-            yield row_number, cells
-
-
-def _find_header(text: str) -> tuple[int, list[str], Iterator[tuple[int, list[str]]]]:
-    """Return the number and the names of the first row with two required columns, and the rest."""
-    for delimiter in DELIMITERS:
-        rows = _read_rows(text, delimiter)
-        for row_number, cells in rows:
-            columns = [re.sub(r"[\W_]+", "_", cell.lower()).strip("_") for cell in cells]
-            if len(set(columns).intersection(REQUIRED_COLUMNS)) >= 2:
-                return row_number, columns, rows
-    raise RosterError(f"no header row has the columns {', '.join(REQUIRED_COLUMNS)}")
-
-
-def _validate_columns(row_number: int, columns: list[str]) -> None:
-    names = list(filter(None, columns))
-    for name in REQUIRED_COLUMNS:
-        if name not in names:
-            raise RosterError(
-                f"row {row_number}: column {name!r} is missing; found {', '.join(names)}"
-            )
-    for name in names:
-        if name in COLUMNS:
-            if names.count(name) > 1:
-                raise RosterError(f"row {row_number}: column {name!r} appears more than once")
-        # Other columns are ignored, but ignoring a misspelled one would misconfigure the peers.
-        elif matches := difflib.get_close_matches(name, set(COLUMNS).difference(names), n=1):
-            raise RosterError(
-                f"row {row_number}: column {name!r} is unknown; name it {matches[0]!r} if it has "
-                "that meaning and unit, or delete it"
-            )
-
-
-def _parse_entry(columns: list[str], cells: Iterable[str]) -> RosterEntry:
-    values = dict.fromkeys(COLUMNS, "")
-    for position, cell in enumerate(cells):
-        if position < len(columns) and columns[position]:
-            values[columns[position]] = cell
-        elif cell:
-            raise RosterError(f"value {cell!r} is in column {position + 1}, which has no header")
-    if (outbound_only := BOOLEANS.get(values["outbound_only"].lower())) is None:
-        raise RosterError(f"outbound_only is {values['outbound_only']!r}; expected yes or no")
-    return RosterEntry(
-        host=normalize_host(values["host"]),
-        port=_parse_integer("port", values["port"]),
-        api_port=_parse_integer("api_port", values["api_port"]),
-        uplink_kbps=_parse_integer("uplink_kbps", values["uplink_kbps"] or "0"),
-        downlink_kbps=_parse_integer("downlink_kbps", values["downlink_kbps"] or "0"),
-        cohort=normalize_cohort(values["cohort"]),
-        outbound_only=outbound_only,
-    )
-
-
-def _parse_integer(column: str, text: str) -> int:
-    if (match := INTEGER.fullmatch(text)) is None:
+def validate_reachability(entries: Sequence[RosterEntry]) -> None:
+    """Refuse IP addresses that can never connect. Each peer checks its own name when it starts."""
+    hosts = [entry.host for entry in entries if not entry.outbound_only]
+    if not hosts:
+        raise RosterError("the roster has no peer that accepts inbound connections")
+    addresses = list(filter(None, map(parse_address, hosts)))
+    if len(examples := {address.version: address for address in addresses}) > 1:
         raise RosterError(
-            f"{column} is {text!r}; expected a whole number without a sign, separator or unit"
+            f"host {examples[4]} is IPv4 and host {examples[6]} is IPv6; a peer connects from its "
+            "own host, so expected one address family, or names that have both"
         )
-    return int(match[1])
-
-
-def _validate_cohort_spellings(entries: Mapping[int, RosterEntry]) -> None:
-    """A second spelling would be another cohort, which `cohort_minimum_percent` would wait for."""
-    first_rows: dict[str, int] = {}
-    for row_number, entry in entries.items():
-        key = unicodedata.normalize("NFKC", entry.cohort).casefold()
-        first_row = first_rows.setdefault(key, row_number)
-        if entry.cohort != entries[first_row].cohort:
-            raise RosterError(
-                f"row {row_number}: cohort is {entry.cohort!r}, and row {first_row} has "
-                f"{entries[first_row].cohort!r}; expected one spelling, or distinct names"
-            )
-
-
-def _validate_unique_addresses(entries: Mapping[int, RosterEntry]) -> None:
-    """Refuse two listeners on one port of one machine. All loopback hosts are one machine."""
-    owners: dict[tuple[str, str, int], str] = {}
-    for row_number, entry in entries.items():
-        if entry.host in UNSPECIFIED_HOSTS:  # it identifies no machine
-            continue
-        is_loopback = entry.host in ("localhost", "::1") or entry.host.startswith("127.")
-        machine = LOOPBACK_HOST if is_loopback else entry.host
-        listeners = [("api_port", LOOPBACK_HOST, entry.api_port)]
-        if not entry.outbound_only:
-            listeners.append(("port", entry.host, entry.port))
-        for column, address, port in listeners:
-            if (key := (machine, address, port)) in owners:
+    if loopback_host := next(filter(is_loopback_host, hosts), None):
+        for address in addresses:
+            if not (address.is_loopback or is_local_address(str(address))):
                 raise RosterError(
-                    f"row {row_number}: {column} {port} on host {entry.host} duplicates "
-                    f"{owners[key]}"
+                    f"host {loopback_host} is a loopback address, which host {address} cannot "
+                    "reach; expected an address of that machine's network interface"
                 )
-            owners[key] = f"{column} in row {row_number}"

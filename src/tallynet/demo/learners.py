@@ -11,11 +11,11 @@ from pathlib import Path
 import msgspec
 
 from tallynet.cluster.manifest import LOGS_NAME, Cluster
-from tallynet.cluster.signals import defer_interruption
 from tallynet.demo.events import Event
 from tallynet.demo.phone import PhoneConfig
 from tallynet.demo.scenario import Scenario
 from tallynet.errors import OperatorError
+from tallynet.runtime.signals import defer_interruption
 
 _EVENT_DECODER: msgspec.json.Decoder[Event] = msgspec.json.Decoder(Event)
 

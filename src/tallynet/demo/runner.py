@@ -12,7 +12,6 @@ from tallynet.client import Acknowledgement
 from tallynet.cluster.launcher import StartProgress, run_cluster
 from tallynet.cluster.manifest import LOGS_NAME, Cluster
 from tallynet.cluster.preflight import check_memory
-from tallynet.cluster.signals import interrupt_on_termination
 from tallynet.demo.network import create_network
 from tallynet.demo.phone import write_public_data
 from tallynet.demo.proxy import run_proxies
@@ -24,6 +23,7 @@ from tallynet.learning.evaluation import generate_global_test
 from tallynet.learning.synthetic import SyntheticCorpus
 from tallynet.report.results import FaultSummary, Report
 from tallynet.runtime.documents import encode_document
+from tallynet.runtime.signals import interrupt_on_termination
 
 MEMORY_BYTES_PER_LEARNER = 48 * 2**20
 

@@ -1,7 +1,8 @@
-"""File operations that survive a power loss."""
+"""File operations that survive a power loss, a signal and a full disk."""
 
 import contextlib
 import fcntl
+import glob
 import os
 import shutil
 import sys
@@ -10,9 +11,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.signals import defer_interruption
 
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
+PUBLIC_FILE_MODE = 0o644
+_STAGING_SUFFIX = ".partial"
 
 
 def write_new_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
@@ -23,35 +27,90 @@ def write_new_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) ->
         _sync_descriptor(file.fileno())
 
 
-def replace_file(path: Path, content: bytes) -> None:
-    """Create or replace `path` atomically and durably. Only its owner can read it."""
-    with tempfile.TemporaryDirectory(dir=path.parent, prefix=f".{path.name}.") as temporary_name:
-        write_new_file(temporary_path := Path(temporary_name, path.name), content)
-        temporary_path.replace(path)
+def replace_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
+    """Create or replace `path` atomically and durably. A device or a pipe is only written to."""
+    if path.exists() and not path.is_file():
+        path.write_bytes(content)
+        return
+    path = path.resolve()
+    with _create_staging_directory(path.parent, path) as staging_path:
+        write_new_file(staging_path / path.name, content, mode)
+        (staging_path / path.name).replace(path)
     sync_directory(path.parent)
 
 
 @contextlib.contextmanager
 def stage_directory(path: Path) -> Iterator[Path]:
-    """Yield a private temporary directory that becomes `path` if the block raises no exception.
+    """Yield a private directory whose content `path` gets if the block raises no exception.
 
-    `path` must be absent or an empty directory; the rename fails if it has gained content since.
+    `path` must be absent or an empty directory. One that exists may be a mount point, as in a
+    container, which no rename can replace, so the content is staged inside it.
     """
-    if path.exists() and (not path.is_dir() or any(path.iterdir())):
-        raise OperatorError(f"{path} already exists and is not an empty directory")
     path = path.resolve()
-    if path == Path.cwd():
-        raise OperatorError(f"{path} is the working directory; name a new directory")
-    path.parent.mkdir(parents=True, exist_ok=True)
-    staging_path = Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
-    try:
+    if path.exists():
+        _remove_abandoned_directories(path, path)
+        _require_empty(path)
+    parent = path if path.exists() else path.parent
+    parent.mkdir(parents=True, exist_ok=True)
+    with _create_staging_directory(parent, path) as staging_path:
         yield staging_path
         sync_directory(staging_path)
-        staging_path.rename(path)
-    except BaseException:
-        shutil.rmtree(staging_path)
+        with defer_interruption():
+            if parent == path:
+                _require_empty(path, staging_path.name)
+                for entry in list(staging_path.iterdir()):
+                    entry.rename(path / entry.name)
+            else:
+                staging_path.rename(path)
+            sync_directory(parent)
+
+
+def _require_empty(path: Path, *ignored_names: str) -> None:
+    if not path.is_dir() or set(os.listdir(path)) - {"lost+found", *ignored_names}:
+        raise OperatorError(f"{path} already exists and is not an empty directory")
+
+
+@contextlib.contextmanager
+def _create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
+    """Yield a locked directory in `parent`, and remove it afterwards. Errors name `target`."""
+    _remove_abandoned_directories(parent, target)
+    prefix = _format_staging_prefix(target)
+    resources = contextlib.ExitStack()
+    try:
+        with defer_interruption():
+            path = Path(tempfile.mkdtemp(_STAGING_SUFFIX, prefix, parent))
+            resources.callback(shutil.rmtree, path, ignore_errors=True)
+            resources.enter_context(_lock_directory(path, fcntl.LOCK_EX))
+        yield path
+    except OSError as error:
+        if error.errno and (error.filename is None or f"/{prefix}" in str(error.filename)):
+            raise OSError(error.errno, error.strerror, str(target)) from error
         raise
-    sync_directory(path.parent)
+    finally:
+        with defer_interruption():
+            resources.close()
+
+
+def _remove_abandoned_directories(parent: Path, target: Path) -> None:
+    """Remove what a killed process has staged. A live one writes only after it has the lock."""
+    for path in parent.glob(f"{glob.escape(_format_staging_prefix(target))}*{_STAGING_SUFFIX}"):
+        with contextlib.suppress(OSError), _lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            if parent == target or os.listdir(path):
+                shutil.rmtree(path)
+
+
+def _format_staging_prefix(target: Path) -> str:
+    return f".{target.name[:48]}."  # the whole name must fit 255 bytes
+
+
+@contextlib.contextmanager
+def _lock_directory(path: Path, operation: int) -> Iterator[None]:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def sync_directory(path: Path) -> None:

@@ -1,7 +1,8 @@
-"""Make sure that a signal to the launcher cannot leave peer processes behind."""
+"""Make sure that a signal cannot leave processes or partial files behind."""
 
 import contextlib
 import signal
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
@@ -10,8 +11,12 @@ _SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
-    """Raise KeyboardInterrupt on SIGTERM and SIGHUP too, so that clean-up code runs."""
-    return _replace_handlers(signal.default_int_handler)
+    """Raise KeyboardInterrupt on SIGTERM and SIGHUP too, so that clean-up code runs.
+
+    Further signals have no effect while that code runs. Without a handler, process 1 of a container
+    would also ignore SIGTERM.
+    """
+    return _replace_handlers(_raise_interrupt)
 
 
 @contextlib.contextmanager
@@ -22,6 +27,14 @@ def defer_interruption() -> Iterator[None]:
         yield
     if received:
         signal.raise_signal(received[0])
+
+
+def _raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
+    error = sys.exception()
+    while error is not None and not isinstance(error, KeyboardInterrupt):
+        error = error.__context__
+    if error is None:
+        raise KeyboardInterrupt
 
 
 @contextlib.contextmanager
