@@ -1,6 +1,5 @@
 """`tallynet cluster start`, `status` and `stop`, with real peer processes."""
 
-import errno
 import json
 import resource
 import socket
@@ -12,8 +11,11 @@ import psutil
 import pytest
 
 from tallynet.cluster import status
+from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.launcher import run_cluster
 from tallynet.cluster.processes import stop_processes
+from tallynet.cluster.roster import RosterEntry
+from tallynet.protocol.genesis import Settings
 from tallynet.runtime.directory import load_peer_config
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -156,12 +158,8 @@ def test_port_in_use_is_named(create_stopped_cluster, port_name):
         assert_start_fails(cluster, f"peer 1: {port_name} {port} on 127.0.0.1 is already in use")
 
 
-def test_address_of_another_machine_is_named(create_stopped_cluster, monkeypatch):
-    def refuse_address(*arguments, **options):
-        raise OSError(errno.EADDRNOTAVAIL, "Cannot assign requested address")
-
-    cluster = create_stopped_cluster(2)
-    monkeypatch.setattr(socket, "create_server", refuse_address)
+def test_address_of_another_machine_is_named(tmp_path):
+    cluster = create_cluster(tmp_path, [RosterEntry("203.0.113.77", 7000, 7001)], Settings())
     assert_start_fails(cluster, "is not an address of this machine")
 
 

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.runtime import path_monitor
-from tallynet.runtime.sockets import is_local_address
+from tallynet.runtime.hosts import is_local_address
 from tests.operations.instrumentation import drop_inbound_packets
 from tests.runtime.support import (
     create_network,

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from tallynet.errors import OperatorError
 from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 from tallynet.runtime.connection import Connection
+from tallynet.runtime.dialer import Dialer
 from tallynet.runtime.framing import MAX_CHUNK_BYTES, MAX_FRAME_BYTES
-from tallynet.runtime.sockets import Source, connect_socket
 from tests.runtime.support import (
     Proxy,
     create_network,
@@ -286,13 +286,15 @@ async def test_dial_that_is_aborted_as_it_connects_releases_its_descriptor_once(
     first, _ = await start_pair(network)
     connection = Connection(first.transport)
 
-    async def connect_and_abort(remote, source):
-        sockets.append(await connect_socket(remote, source))
+    dialer = Dialer([], is_source_required=False)
+
+    async def connect_and_abort(addresses, port):
+        sockets.append(await Dialer.connect_socket(dialer, addresses, port))
         asyncio.get_running_loop().call_soon(connection.abort)
         return sockets[0]
 
-    monkeypatch.setattr("tallynet.runtime.connection.connect_socket", connect_and_abort)
-    connection.dial_peer(network.genesis.members[1], b"", Source({}, is_required=False))
+    monkeypatch.setattr(dialer, "connect_socket", connect_and_abort)
+    connection.dial_peer(network.genesis.members[1], b"", dialer)
     await wait_until(lambda: connection.is_connected)
     for _ in range(3):  # the loop closes the stream in its next iteration
         await asyncio.sleep(0)

@@ -18,7 +18,8 @@ from tallynet.cli.options import (
     pass_cluster,
 )
 from tallynet.cluster import roster
-from tallynet.cluster.creation import create_cluster, export_cluster
+from tallynet.cluster.creation import create_cluster
+from tallynet.cluster.export import export_cluster
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster

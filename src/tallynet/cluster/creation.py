@@ -1,7 +1,6 @@
-"""Create the directory of a new network, and export the share of one host."""
+"""Create the directory of a new network."""
 
 import secrets
-import shutil
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +15,6 @@ from tallynet.cluster.manifest import (
     load_cluster,
     write_manifest,
 )
-from tallynet.cluster.processes import require_stopped
 from tallynet.cluster.roster import RosterEntry, validate_reachability
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, create_peer_directory
@@ -67,14 +65,3 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
         write_new_file(staging_path / OPERATOR_KEY_NAME, operator_key.private_key)
         write_new_file(staging_path / GENESIS_NAME, genesis.encoded, mode=0o644)
     return load_cluster(directory)
-
-
-def export_cluster(cluster: Cluster, output_directory: Path) -> Cluster:
-    """Copy the stopped peers of `cluster` to a new cluster directory without the operator key."""
-    require_stopped(cluster)
-    with stage_directory(output_directory) as staging_path:
-        for peer in cluster.peers:
-            source = cluster.get_peer_directory(peer)
-            shutil.copytree(source, staging_path / peer.directory, dirs_exist_ok=True)
-        write_manifest(staging_path, cluster.peers)
-    return load_cluster(output_directory)

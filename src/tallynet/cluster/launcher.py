@@ -24,6 +24,7 @@ from tallynet.runtime.signals import defer_interruption, interrupt_on_terminatio
 
 START_TIMEOUT_SECONDS = 600.0
 MINIMUM_POLL_INTERVAL_SECONDS = 0.1
+LOG_TAIL_BYTES = 16_384
 POLLS_PER_SECOND = 500  # over all peers; limits the CPU time that polling takes from them
 
 
@@ -144,7 +145,9 @@ def _check_running(cluster: Cluster, peer: PeerEntry, process: psutil.Process) -
     pid, wait_status = os.waitpid(process.pid, os.WNOHANG)
     if pid:
         log_path = cluster.get_log_path(peer)
-        last_line = log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
+        with log_path.open("rb") as log:
+            log.seek(max(0, log_path.stat().st_size - LOG_TAIL_BYTES))
+            last_line = log.read().decode(errors="replace").rstrip().rpartition("\n")[2]
         exit_code = os.waitstatus_to_exitcode(wait_status)
         cause = f"status {exit_code}" if exit_code >= 0 else f"signal {-exit_code}"
         raise OperatorError(f"peer {peer.index} exited with {cause}; {log_path} ends: {last_line}")

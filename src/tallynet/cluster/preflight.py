@@ -3,7 +3,6 @@
 import errno
 import resource
 import socket
-from pathlib import Path
 
 import psutil
 
@@ -11,6 +10,7 @@ from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.roster import LOOPBACK_HOST
 from tallynet.errors import OperatorError
 from tallynet.runtime.directory import load_peer_config, load_peer_directory
+from tallynet.runtime.hosts import find_own_addresses, get_family
 from tallynet.runtime.limits import TransportLimits
 
 MEMORY_BYTES_PER_PEER = 48 * 2**20  # of an idle peer, without the pages that processes share
@@ -22,9 +22,17 @@ def check_machine(cluster: Cluster) -> None:
     """Raise OperatorError, which names the cause, if a peer of `cluster` could not start."""
     directories = [cluster.get_peer_directory(peer) for peer in cluster.peers]
     check_memory(len(directories))
-    _check_descriptor_limit(len(load_peer_directory(directories[0]).genesis.members))
-    for directory in directories:
-        _check_addresses(directory)
+    members = load_peer_directory(directories[0]).genesis.members
+    _check_descriptor_limit(len(members))
+    addresses: dict[str, list[str]] = {}  # by host
+    for config in map(load_peer_config, directories):
+        member = config.member
+        if member.accepts_inbound:
+            if member.host not in addresses:
+                addresses[member.host] = find_own_addresses(member, members)
+            for address in addresses[member.host]:
+                _check_port(member.index, "port", address, config.listen_port or member.port)
+        _check_port(member.index, "api_port", LOOPBACK_HOST, config.api_port)
 
 
 def check_memory(peer_count: int, learner_bytes_per_peer: int = 0) -> None:
@@ -48,25 +56,11 @@ def _check_descriptor_limit(member_count: int) -> None:
         )
 
 
-def _check_addresses(peer_directory: Path) -> None:
-    config = load_peer_config(peer_directory)
-    member = config.member
-    _check_address(member.index, "api_port", LOOPBACK_HOST, config.api_port)
-    if member.accepts_inbound:
-        _check_address(member.index, "port", member.host, config.listen_port or member.port)
-
-
-def _check_address(peer_index: int, port_name: str, host: str, port: int) -> None:
+def _check_port(peer_index: int, port_name: str, address: str, port: int) -> None:
     try:
-        family, _, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        socket.create_server(address, family=family).close()
-    except socket.gaierror as error:
-        raise OperatorError(f"peer {peer_index}: cannot resolve host {host}: {error}") from error
+        socket.create_server((address, port), family=get_family(address)).close()
     except OSError as error:
-        causes: dict[int | None, str] = {
-            errno.EADDRINUSE: f"{port_name} {port} on {host} is already in use",
-            errno.EADDRNOTAVAIL: f"host {host} is not an address of this machine; "
-            "select this machine's peers with --host",
-        }
-        cause = causes.get(error.errno, f"cannot listen on {port_name} {port}: {error.strerror}")
+        cause = f"cannot listen on {port_name} {port}: {error.strerror}"
+        if error.errno == errno.EADDRINUSE:
+            cause = f"{port_name} {port} on {address} is already in use"
         raise OperatorError(f"peer {peer_index}: {cause}") from error

@@ -7,8 +7,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from tallynet.errors import OperatorError
-from tallynet.runtime.hosts import is_loopback_host, parse_address
-from tallynet.runtime.sockets import is_local_address
+from tallynet.runtime.hosts import is_local_address, is_loopback_host, parse_address
 
 LOOPBACK_HOST = "127.0.0.1"
 ANY_HOST = "0.0.0.0"

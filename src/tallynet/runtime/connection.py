@@ -19,6 +19,7 @@ from typing import Protocol, cast
 from noise.connection import NoiseConnection
 
 from tallynet.protocol.genesis import Member
+from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_RECORD_BYTES, FrameCipher, encode_record
 from tallynet.runtime.handshake import (
@@ -33,10 +34,7 @@ from tallynet.runtime.handshake import (
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_warning
 from tallynet.runtime.sockets import (
-    CONNECT_ERRORS,
-    Source,
     TcpState,
-    connect_socket,
     count_kernel_bytes,
     read_tcp_state,
     set_user_timeout,
@@ -110,12 +108,11 @@ class Connection(asyncio.Protocol):
         self._has_remote_closed = False
         self._has_ended = False
 
-    def dial_peer(self, remote: Member, link_id: bytes, source: Source) -> None:
+    def dial_peer(self, remote: Member, link_id: bytes, dialer: Dialer) -> None:
         self.peer = remote.index
         self._request = (remote, link_id)
         self._handle_record = self._handle_response
-        self._start_timeout(self._owner.limits.connect_timeout_seconds, "connect")
-        self._dial_task = start_background_task(self._open_stream(remote, source))
+        self._dial_task = start_background_task(self._open_stream(remote, dialer))
 
     def send_response(self, link_id: bytes) -> None:
         self._write_handshake_record(write_response(self._noise, Response(link_id)))
@@ -191,9 +188,11 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._end(str(exc) if exc else "closed")
 
-    async def _open_stream(self, remote: Member, source: Source) -> None:
+    async def _open_stream(self, remote: Member, dialer: Dialer) -> None:
         try:
-            tcp_socket = await connect_socket(remote, source)
+            addresses = await dialer.resolver.resolve_host(remote.host)
+            self._start_timeout(self._owner.limits.connect_timeout_seconds, "connect")
+            tcp_socket = await dialer.connect_socket(addresses, remote.port)
             self._dial_task = None  # from here on, connection_made completes an abort
             self.local_address = tcp_socket.getsockname()[0]
             await self._loop.create_connection(lambda: self, sock=tcp_socket)

@@ -9,7 +9,7 @@ import random
 from collections.abc import Awaitable, Callable
 
 from tallynet.runtime.connection import Connection
-from tallynet.runtime.sockets import is_local_address
+from tallynet.runtime.hosts import is_local_address
 
 # Consecutive retransmission timeouts. TCP adapts their length to the round-trip time.
 # Lossy links often reach 2; see journal/address-changes.md.

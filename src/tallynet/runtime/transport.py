@@ -19,12 +19,13 @@ from dataclasses import dataclass, field
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
 from tallynet.runtime.connection import Connection, TrafficCounters
+from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import Authenticator
+from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import PathMonitor
-from tallynet.runtime.sockets import CONNECT_ERRORS, Source, connect_socket, resolve_host
 from tallynet.runtime.tasks import start_background_task
 
 LISTEN_BACKLOG = 1_024
@@ -96,7 +97,7 @@ class Transport:
         self._incomplete_frame_bytes_bound = 0  # likewise
         self._next_dial_time = -math.inf
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
-        self._source = Source({}, is_required=True)
+        self._dialer = Dialer([], is_source_required=True)
         self._monitor_task: asyncio.Task[None] | None = None
         self._server: asyncio.Server | None = None
         self._eviction_timer: asyncio.TimerHandle | None = None
@@ -105,13 +106,16 @@ class Transport:
     async def start(self, listen_port: int | None = None) -> None:
         member = self.authenticator.member
         port = listen_port or member.port
+        addresses = find_own_addresses(member, self.authenticator.get_membership().members.values())
+        self._dialer = Dialer(addresses, member.accepts_inbound)
         try:
-            self._source = Source(await resolve_host(member.host), member.accepts_inbound)
             if member.accepts_inbound:
+                if all(map(is_loopback_host, addresses)) and not is_loopback_host(member.host):
+                    log_warning("listening_on_loopback", host=member.host, address=addresses[0])
                 self._server = await asyncio.get_running_loop().create_server(
-                    lambda: Connection(self), member.host, port, backlog=LISTEN_BACKLOG
+                    lambda: Connection(self), addresses, port, backlog=LISTEN_BACKLOG
                 )
-        except (OSError, UnicodeError) as error:
+        except OSError as error:
             raise OperatorError(
                 f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
             ) from error
@@ -285,8 +289,9 @@ class Transport:
         if (member := self._find_dialable_member(peer)) is None:
             return False
         try:
+            addresses = await self._dialer.resolver.resolve_host(member.host)
             async with asyncio.timeout(self.limits.connect_timeout_seconds):
-                (await connect_socket(member, self._source)).close()
+                (await self._dialer.connect_socket(addresses, member.port)).close()
         except CONNECT_ERRORS:
             return False
         return True
@@ -331,7 +336,7 @@ class Transport:
     def _start_dial(self, link: _Link) -> None:
         if link.dial is None and (member := self._find_dialable_member(link.peer)) is not None:
             link.dial = Connection(self)
-            link.dial.dial_peer(member, link.link_id, self._source)
+            link.dial.dial_peer(member, link.link_id, self._dialer)
 
     def _answer_deferred(self, link: _Link) -> None:
         for connection in link.deferred:
