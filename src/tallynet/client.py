@@ -17,7 +17,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
-from tallynet.runtime.api.bodies import ErrorBody, MembershipRequest
+from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import ABSTAIN, Vector, serialize_vector
@@ -63,7 +63,7 @@ class ApiError(ClientError):
 
 
 class UnauthorizedError(ApiError):
-    """The API token is not this peer's."""
+    """The API token is not this peer's, or is read-only."""
 
 
 class CatchingUpError(ApiError):
@@ -96,6 +96,7 @@ class ExpiredError(ApiError):
 
 _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "unauthorized": UnauthorizedError,
+    "read_only_token": UnauthorizedError,
     "catching_up": CatchingUpError,
     "round_not_open": RoundNotOpenError,
     "round_closed": RoundClosedError,
@@ -203,6 +204,14 @@ class Client:
         """Submit removals that the operator has signed. A later decision applies them."""
         body = msgspec.json.encode(MembershipRequest(list(removals)))
         self._send_request("POST", "/v1/membership", {}, body)
+
+    def get_members(self) -> MemberList:
+        """Return the registered peers, each with the last round that counts its vote."""
+        return self._get("/v1/members", msgspec.json.Decoder(MemberList).decode)
+
+    def get_attendance(self, timeout: float = 5.0) -> Attendance:
+        """Return which peers have not voted in the open round, and which are unreachable."""
+        return self._get("/v1/attendance", msgspec.json.Decoder(Attendance).decode, timeout=timeout)
 
     def get_metrics(self) -> str:
         """Return the peer's metrics in the Prometheus text format."""

@@ -14,7 +14,6 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
-from tallynet.runtime.api.routes import Routes
 from tests.cluster.support import wait_until
 from tests.runtime.processes import (
     CLASS_COUNT,

@@ -14,7 +14,6 @@ from tallynet.cli.options import (
     OUTPUT_DIRECTORY,
     PORT,
     SECONDS,
-    format_count,
     pass_cluster,
 )
 from tallynet.cluster import roster
@@ -27,6 +26,7 @@ from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.documents import encode_document
+from tallynet.wording import format_count
 
 DEFAULTS = Settings()
 MAX_LISTED_NAME_COUNT = 20

@@ -11,7 +11,6 @@ from tallynet.cli.options import (
     OUTPUT_DIRECTORY,
     OUTPUT_FILE,
     PORT,
-    format_count,
 )
 from tallynet.client import Client
 from tallynet.cluster import roster
@@ -21,8 +20,10 @@ from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Removal
+from tallynet.runtime.api.bodies import MemberEntry, MemberList
 from tallynet.runtime.directory import GENESIS_NAME
-from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.documents import encode_document, read_document, write_document
+from tallynet.wording import format_count
 
 
 @click.group()
@@ -101,6 +102,52 @@ def submit_removals(peer_directory: Path, removals_path: Path) -> None:
     removals = read_document(removals_path, list[Removal])
     Client.from_peer_directory(peer_directory).submit_removals(removals)
     click.echo(f"Submitted {format_count(len(removals), 'removal')} for the next decision.")
+
+
+@membership.command("list")
+@click.argument("peer_directory", type=EXISTING_DIRECTORY)
+@click.option(
+    "--absent-rounds",
+    "absent_round_count",
+    type=click.IntRange(min=0),
+    default=0,
+    help="Only peers that were registered for this many last final rounds and voted in none.",
+)
+@click.option(
+    "--format",
+    "output_format",
+    type=click.Choice(["table", "json", "indices"]),
+    default="table",
+    help="`indices` prints arguments for `membership revoke`.",
+)
+def list_members(peer_directory: Path, absent_round_count: int, output_format: str) -> None:
+    """List the registered peers, through the running peer of PEER_DIRECTORY."""
+    listing = Client.from_peer_directory(peer_directory).get_members()
+    members = [
+        member
+        for member in listing.members
+        if listing.last_final_round - (member.last_round or member.first_round - 1)
+        >= absent_round_count
+    ]
+    if output_format == "json":
+        click.echo(encode_document(MemberList(listing.last_final_round, members)), nl=False)
+    elif output_format == "indices":
+        click.echo("".join(f"{member.index}\n" for member in members), nl=False)
+    else:
+        click.echo(_format_members(members))
+        total = format_count(len(listing.members), "registered peer")
+        click.echo(f"{len(members)} of {total}, after round {listing.last_final_round}.")
+
+
+def _format_members(members: list[MemberEntry]) -> str:
+    """Pad the columns here, since `rich` is too slow for 40,000 rows."""
+    rows: list[tuple[str, ...]] = [("peer", "first round", "last vote", "address", "cohort")]
+    for member in members:
+        address = "outbound-only" if member.outbound_only else f"{member.host}:{member.port}"
+        numbers = (member.index, member.first_round, member.last_round or "never")
+        rows.append((*map(str, numbers), address, member.cohort))
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
 
 def _check_output_path(directory: Path, output: Path) -> None:

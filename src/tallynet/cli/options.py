@@ -47,10 +47,6 @@ vote_on_every_probe_option = click.option(
 )
 
 
-def format_count(count: int, noun: str) -> str:
-    return f"{count} {noun}{'' if count == 1 else 's'}"
-
-
 def pass_cluster(command: Callable[..., None]) -> Callable[..., None]:
     """Add DIRECTORY, --host and --peer, and pass the selected peers as the first argument."""
 

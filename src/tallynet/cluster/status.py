@@ -10,7 +10,10 @@ from tallynet.client import ClientError, PeerStatus
 from tallynet.cluster.manifest import Cluster, PeerEntry
 from tallynet.cluster.processes import find_peer_processes
 from tallynet.cluster.removals import RemovalReader
+from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
+from tallynet.runtime.api.remedies import HEALTHY_CAUSES, explain_status
+from tallynet.wording import format_count
 
 QUERY_TIMEOUT_SECONDS = 5.0
 QUERY_THREAD_COUNT = 32
@@ -37,6 +40,8 @@ class RoundStatus(Struct, frozen=True):
     proposer: int | None
     progress: Progress
     reported_by: int
+    cause: Cause
+    remedy: str
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -67,7 +72,7 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
     ]
     statuses = [peer.status for peer in peers if peer.status is not None]
     if not statuses:
-        return ClusterStatus(None, None, f"None of the {len(peers)} peers answers.", peers)
+        return ClusterStatus(None, None, _explain_silence(len(peers)), peers)
     best = max(statuses, key=_rank_status)
     current_round = RoundStatus(
         best.last_final_round + 1,
@@ -76,6 +81,8 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
         best.proposer,
         best.progress,
         best.peer,
+        best.cause,
+        best.remedy,
     )
     explanation = _explain_round(current_round, peers)
     return ClusterStatus(best.last_final_round, current_round, explanation, peers)
@@ -84,7 +91,8 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:
     """The proposer collects the counts of all cells; other peers know only what it told them."""
     is_ready, is_proposer = status.state == "ready", status.peer == status.proposer
-    return (status.height, is_ready, is_proposer, status.progress.vote_count)
+    is_connected = status.cause != "isolated"
+    return (status.height, is_connected, is_ready, is_proposer, status.progress.vote_count)
 
 
 def _find_removed_indices(results: Mapping[PeerEntry, PeerStatus | ClientError]) -> set[int]:
@@ -107,14 +115,29 @@ def _build_peer_report(
     return PeerReport(peer.index, peer.host, "unresponsive", pid, None, str(result))
 
 
-def _explain_round(current: RoundStatus, peers: Sequence[PeerReport]) -> str:
-    progress = current.progress
-    reachable = progress.reachable_count
-    answering_count = sum(peer.status is not None for peer in peers)
-    return (
-        f"Round {current.round} (attempt {current.attempt}) is not final. "
-        f"Peer {current.reported_by} reports: {progress.reason}.\n"
-        f"Votes: {progress.vote_count}; quorum: {progress.quorum} of {current.registered_count} "
-        f"registered peers; reachable: {'unknown' if reachable is None else reachable}. "
-        f"{answering_count} of the {len(peers)} listed peers answer on this machine."
+def _explain_silence(peer_count: int) -> str:
+    subject = (
+        "The peer does not answer" if peer_count == 1 else f"None of the {peer_count} peers answers"
     )
+    return f"{subject}. `tallynet cluster start` starts the stopped ones."
+
+
+def _explain_round(current: RoundStatus, peers: Sequence[PeerReport]) -> str:
+    progress, statuses = current.progress, [peer.status for peer in peers if peer.status]
+    reachable = "unknown" if progress.reachable_count is None else progress.reachable_count
+    admitted_count = sum(status.vote == "admitted" for status in statuses)
+    registered = format_count(current.registered_count, "registered peer")
+    lines = [
+        f"Round {current.round} (attempt {current.attempt}) is not final. "
+        f"Peer {current.reported_by} reports: {progress.reason}. {current.remedy}",
+        f"Acknowledged votes: {max(progress.vote_count, admitted_count)}; "
+        f"quorum: {progress.quorum} of {registered}; reachable: {reachable}.",
+    ]
+    if pending_count := sum(status.vote == "pending" for status in statuses):
+        subject = "1 vote is" if pending_count == 1 else f"{pending_count} votes are"
+        lines.append(f"{subject} waiting on these peers to be acknowledged.")
+    for cause in sorted({s.cause for s in statuses} - HEALTHY_CAUSES - {current.cause}):
+        first, *others = [status for status in statuses if status.cause == cause]
+        subject = f"Peer {first.peer} and {len(others)} more" if others else f"Peer {first.peer}"
+        lines.append(f"{subject}: {explain_status(first)}")
+    return "\n".join(lines)

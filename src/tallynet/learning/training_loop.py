@@ -260,7 +260,7 @@ class TrainingLoop:
 
     def _retry_request(self, condition: str, request: Callable[[], _Result]) -> _Result:
         deadline = time.monotonic() + self._timeout_seconds
-        logged_type: type | None = None
+        logged_message = ""
         while True:
             try:
                 return request()
@@ -269,8 +269,8 @@ class TrainingLoop:
                     raise OperatorError(
                         f"{condition} after {self._timeout_seconds:g} s: {error}"
                     ) from error
-                if type(error) is not logged_type:
-                    logged_type = type(error)
+                if str(error) != logged_message:  # the peer's message has the cause and its remedy
+                    logged_message = str(error)
                     _logger.info("waiting, because %s: %s", condition, error)
                 time.sleep(RETRY_DELAY_SECONDS)
 

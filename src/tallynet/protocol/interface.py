@@ -136,3 +136,7 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     height: int | None = None  # of the decision that made the round final
     decision_hash: str | None = None
     progress: Progress | None = None  # None once the round is final
+    # Unix times, by the clocks of the proposers. None in rounds of release 0.1.0.
+    opened_time: float | None = None
+    quorum_time: float | None = None
+    proposed_time: float | None = None

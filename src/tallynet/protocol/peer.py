@@ -15,7 +15,11 @@ from typing import Any
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.chain.round_records import build_current_record, build_final_record
+from tallynet.protocol.chain.round_records import (
+    build_current_record,
+    build_final_record,
+    find_opened_time,
+)
 from tallynet.protocol.diagnosis import diagnose_round
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
@@ -84,12 +88,13 @@ class Peer:
         seed: int,
         now: float,
         timing: Timing = DEFAULT_TIMING,
+        read_unix_time: Callable[[], float] | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
         self._random = random = Random(seed)
         identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
         self._identity = identity
-        self._clock = PeerClock(now, timing.tick_interval_seconds)
+        self._clock = PeerClock(now, timing.tick_interval_seconds, read_unix_time)
         self._outbox = PeerOutbox(member.index)
         self._environment = environment = Environment(identity, self._clock, self._outbox)
         self.marks = self._outbox.marks
@@ -202,6 +207,11 @@ class Peer:
     @property
     def last_final_round(self) -> int:
         return self._history.last_final_round
+
+    @property
+    def opened_time(self) -> float | None:
+        """The Unix time at which the open round began."""
+        return find_opened_time(self._history, self._history.epoch.round_number)
 
     @property
     def registry(self) -> Registry:

@@ -40,7 +40,8 @@ class Driver:
     def __init__(self, directory: PeerDirectory, storage: Storage) -> None:
         genesis, member = directory.genesis, directory.config.member
         self.directory = directory
-        self.peer = Peer(genesis, member, storage, secrets.randbits(128), time.monotonic())
+        seed = secrets.randbits(128)
+        self.peer = Peer(genesis, member, storage, seed, time.monotonic(), read_unix_time=time.time)
         authenticator = Authenticator(
             genesis,
             member,
@@ -239,9 +240,10 @@ class Driver:
             self.transport.suspend_traffic()
 
     def _handle_state_change(self) -> None:
-        if self.peer.lacks_quorum != self._lacked_quorum:
-            self._lacked_quorum = self.peer.lacks_quorum
-            if self._lacked_quorum:
+        # While a network starts, its quorum is missing as a matter of course.
+        if (lacks_quorum := self.peer.is_ready and self.peer.lacks_quorum) != self._lacked_quorum:
+            self._lacked_quorum = lacks_quorum
+            if lacks_quorum:
                 log_warning("quorum_unreachable", reason=self.get_status().progress.reason)
             else:
                 log_info("quorum_reachable")

@@ -10,6 +10,7 @@ from tallynet.protocol.records.progress import Progress
 def build_final_record(history: History, settings: Settings, round_number: int) -> RoundRecord:
     decision, final = history.get_final(round_number)
     epoch = history.build_epoch(decision.height)
+    proposed_ms = decision.proposed_unix_ms
     return RoundRecord(
         round=round_number,
         state="final",
@@ -27,6 +28,9 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
         },
         height=decision.height,
         decision_hash=decision.compute_hash().hex(),
+        opened_time=find_opened_time(history, round_number),
+        quorum_time=(proposed_ms - decision.quorum_age_ms) / 1000 if proposed_ms else None,
+        proposed_time=proposed_ms / 1000 or None,
     )
 
 
@@ -39,7 +43,16 @@ def build_current_record(history: History, is_sealed: bool, progress: Progress) 
         aborted_attempts=_list_aborted_attempts(history, epoch.round_number),
         registered_count=len(epoch.registry.members),
         progress=progress,
+        opened_time=find_opened_time(history, epoch.round_number),
     )
+
+
+def find_opened_time(history: History, round_number: int) -> float | None:
+    """Return when the decision that opened the round was proposed."""
+    if round_number < 1:
+        return None
+    decision = history.get_decision(history.list_heights(round_number).start - 1)
+    return decision.proposed_unix_ms / 1000 or None
 
 
 def _list_aborted_attempts(history: History, round_number: int) -> list[AbortedAttempt]:

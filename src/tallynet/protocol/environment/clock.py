@@ -5,6 +5,7 @@ and does what is due; the peer calls all of them at the earliest requested time.
 """
 
 import math
+from collections.abc import Callable
 from typing import Protocol
 
 
@@ -12,6 +13,9 @@ class Clock(Protocol):
     @property
     def now(self) -> float:
         """The time of the event that is being handled, in seconds."""
+
+    def read_unix_time(self) -> float:
+        """Return the time of day, which can be wrong and is only ever shown to operators."""
 
     def schedule_check(self, time: float) -> None:
         """Have `check_timeouts` called at `time` or earlier."""
@@ -26,13 +30,23 @@ class Clock(Protocol):
 class PeerClock:
     """The `Clock`, with the methods that only `Peer` calls."""
 
-    def __init__(self, now: float, tick_interval_seconds: float) -> None:
+    def __init__(
+        self,
+        now: float,
+        tick_interval_seconds: float,
+        read_unix_time: Callable[[], float] | None = None,
+    ) -> None:
+        """Without `read_unix_time`, as in a simulation, the time of day is `now`."""
+        self._read_unix_time = read_unix_time
         self.now = now
         self.deadline = now
         self._tick_interval_seconds = tick_interval_seconds
 
     def advance_time(self, now: float) -> None:
         self.now = now
+
+    def read_unix_time(self) -> float:
+        return max(0.0, self.now if self._read_unix_time is None else self._read_unix_time())
 
     def begin_check(self) -> None:
         self.deadline = math.inf

@@ -53,6 +53,9 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     removals: tuple[Removal, ...] = ()
     uplinks: Uplinks = field(default_factory=dict)
     is_rebalance_requested: bool = False
+    # By the proposer's clock, for operators; they affect nothing. 0 is unknown.
+    proposed_unix_ms: Natural = 0
+    quorum_age_ms: Natural = 0  # of a `Final`: for how long the round had had its quorum
 
     @property
     def changes_registry(self) -> bool:

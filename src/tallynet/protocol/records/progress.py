@@ -13,5 +13,5 @@ class Progress(Struct, frozen=True):
 
 
 def describe_missing_quorum(reachable_count: int, quorum: int) -> str:
-    subject = "1 peer is" if reachable_count == 1 else f"{reachable_count} peers are"
-    return f"{subject} reachable; a decision needs {quorum}"
+    subject = "1 peer is" if reachable_count == 1 else f"{reachable_count:,} peers are"
+    return f"{subject} reachable; a decision needs {quorum:,}"

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Removal, Settings
+from tallynet.wording import format_count
 
 
 def compute_share(count: int, percent: int) -> int:
@@ -51,11 +52,14 @@ class Registry:
         """Return why `participants` cannot make a round final, or None if they can."""
         vote_count, quorum = len(participants & self.indices), self.compute_quorum(settings)
         if vote_count < quorum:
-            return f"{vote_count} of {len(self.members)} peers have voted; the quorum is {quorum}"
+            peers = format_count(len(self.members), "peer")
+            verb = "has" if vote_count == 1 else "have"
+            return f"{vote_count:,} of {peers} {verb} voted; the quorum is {quorum:,}"
         for cohort, indices in self.cohorts.items():
             minimum = compute_share(len(indices), settings.cohort_minimum_percent)
             if (vote_count := len(participants & indices)) < minimum:
-                return f"cohort {cohort!r} has {vote_count} votes; its minimum is {minimum}"
+                votes = format_count(vote_count, "vote")
+                return f"cohort {cohort!r} has {votes}; its minimum is {minimum:,}"
         return None
 
 

@@ -3,15 +3,20 @@
 from contextlib import AbstractAsyncContextManager
 
 from tallynet.runtime.api.exchange import Request, Response
-from tallynet.runtime.api.router import Router
+from tallynet.runtime.api.fleet_routes import FleetRoutes
+from tallynet.runtime.api.router import Route, Router
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import serve_http
 from tallynet.runtime.driver import Driver
 
 
+def list_routes(driver: Driver) -> list[Route]:
+    return [*Routes(driver).list_routes(), *FleetRoutes(driver).list_routes()]
+
+
 def serve_api(driver: Driver) -> AbstractAsyncContextManager[int]:
     config = driver.directory.config
-    router = Router(Routes(driver).list_routes(), config.api_token)
+    router = Router(list_routes(driver), config.api_token)
 
     async def handle_request(request: Request) -> Response:
         try:

@@ -22,6 +22,7 @@ class PeerStatus(Status, frozen=True):
     task_digest: str
     genesis_digest: str
     storage_error: str | None  # why the peer cannot write to its disk
+    remedy: str = ""  # what an operator can do about `cause`
 
 
 class Acknowledgement(Struct, frozen=True):
@@ -43,6 +44,39 @@ class MembershipRequest(Struct, forbid_unknown_fields=True):
     """Removals that the operator has signed."""
 
     removals: list[Removal]
+
+
+class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):
+    index: int
+    host: str
+    port: int
+    cohort: str
+    outbound_only: bool
+    first_round: int  # the first in which it could vote
+    last_round: int | None  # the last final round that counts its vote
+
+
+class MemberList(Struct, frozen=True):
+    """The registered peers, by index."""
+
+    last_final_round: int
+    members: list[MemberEntry]
+
+
+class CohortAttendance(Struct, frozen=True, kw_only=True):
+    registered_count: int
+    vote_count: int
+    not_voted: list[int]  # without the unreachable peers
+    unreachable: list[int]  # with or without a vote
+
+
+class Attendance(Struct, frozen=True):
+    """The proposer's view of the open attempt. It lists no peer as unreachable before a vote."""
+
+    round: int
+    attempt: int
+    is_voting: bool
+    cohorts: dict[str, CohortAttendance]
 
 
 class ErrorDetail(Struct):

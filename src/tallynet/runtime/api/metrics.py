@@ -1,12 +1,14 @@
 """The Prometheus exposition of a peer. Values are read at scrape time, so events cost nothing."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Cause
 from tallynet.runtime.driver import Driver
 
 
@@ -32,6 +34,9 @@ class _PeerCollector(Collector):
             ("registered_peers", "Peers in the registry.", status.registered_count),
             ("votes", "Votes known to be admitted in this attempt.", status.progress.vote_count),
             ("quorum", "Votes that the open round needs.", status.progress.quorum),
+            ("reachable_peers", "Peers that are reachable.", status.progress.reachable_count),
+            ("vote_pending", "1 while this peer's vote is not admitted.", status.vote == "pending"),
+            ("round_opened_timestamp_seconds", "When the round opened.", driver.peer.opened_time),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             ("storage_failing", "1 while writes fail.", driver.storage_error is not None),
         )
@@ -47,7 +52,14 @@ class _PeerCollector(Collector):
             ("connection_failures", "Refused, reset or timed-out connections.", traffic.failures),
         )
         for name, description, value in gauges:
-            yield GaugeMetricFamily(f"tallynet_{name}", description, value)
+            if value is not None:
+                yield GaugeMetricFamily(f"tallynet_{name}", description, value)
+        causes = GaugeMetricFamily(
+            "tallynet_cause", "1 for the cause for which the round is not final.", labels=["cause"]
+        )
+        for cause in get_args(Cause):
+            causes.add_metric([cause], cause == status.cause)
+        yield causes
         for name, description, value in counters:
             yield CounterMetricFamily(f"tallynet_{name}", description, value)
         marks = CounterMetricFamily("tallynet_marks", "Runs of a recovery branch.", labels=["mark"])

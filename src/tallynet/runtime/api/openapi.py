@@ -11,7 +11,9 @@ from tallynet.runtime.api.bodies import (
     JSON_TYPE,
     MESSAGEPACK_TYPE,
     Acknowledgement,
+    Attendance,
     ErrorBody,
+    MemberList,
     MembershipRequest,
     PeerStatus,
     Pending,
@@ -37,6 +39,7 @@ _OPERATIONS = {
         {200: Acknowledgement, 202: Pending},
         {
             400: "invalid_parameter, invalid_body, wrong_length",
+            403: "read_only_token",
             409: "round_closed, round_not_open, already_voted",
             413: "body_too_large",
             422: "class_out_of_range, wrong_task",
@@ -77,8 +80,25 @@ _OPERATIONS = {
     ("post", "/v1/membership"): _Operation(
         "Submit removals. They take effect through a later decision.",
         {202: Pending},
-        {400: "invalid_body", 413: "body_too_large", 422: "invalid_signature", 503: "catching_up"},
+        {
+            400: "invalid_body",
+            403: "read_only_token",
+            413: "body_too_large",
+            422: "invalid_signature",
+            503: "catching_up",
+        },
         body=MembershipRequest,
+    ),
+    ("get", "/v1/members"): _Operation(
+        "List the registered peers, with the last round of each.",
+        {200: MemberList},
+        {503: "catching_up"},
+    ),
+    ("get", "/v1/attendance"): _Operation(
+        "Ask the proposer which peers have not voted in the open round, or are unreachable.",
+        {200: Attendance},
+        {400: "invalid_parameter", 503: "unavailable"},
+        ("timeout",),
     ),
     ("get", "/v1/openapi.json"): _Operation("Get this description.", {200: dict}, {}),
     ("get", "/metrics"): _Operation(

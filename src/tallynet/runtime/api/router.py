@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 from tallynet.runtime.api.exchange import ApiError, Request, Response
+from tallynet.runtime.api.tokens import derive_read_token
 
 _QUOTED_PATH_LENGTH = 100
 
@@ -21,6 +22,7 @@ class Router:
 
     def __init__(self, routes: Iterable[Route], api_token: str) -> None:
         self._expected_token = api_token.encode()
+        self._read_token = derive_read_token(api_token).encode()
         self._routes = [(_compile_path(route.path), route) for route in routes]
 
     async def handle_request(self, request: Request) -> Response:
@@ -34,9 +36,12 @@ class Router:
     def _check_token(self, request: Request) -> None:
         scheme, _, token = request.headers.get(b"authorization", b"").partition(b" ")
         is_expected = hmac.compare_digest(token.strip(), self._expected_token)
-        if scheme.lower() != b"bearer" or not is_expected:
+        is_read_only = hmac.compare_digest(token.strip(), self._read_token)
+        if scheme.lower() != b"bearer" or not (is_expected or is_read_only):
             message = "expected the header 'Authorization: Bearer <api_token>' of this peer"
             raise ApiError(401, "unauthorized", message, (("WWW-Authenticate", "Bearer"),))
+        if is_read_only and request.method not in ("GET", "HEAD"):
+            raise ApiError(403, "read_only_token", f"{request.method} needs the peer's api_token")
 
     def _find_route(self, request: Request) -> tuple[Route, dict[str, str]]:
         for pattern, route in self._routes:

@@ -26,6 +26,7 @@ from tallynet.runtime.api.exchange import ApiError, Request, Response, build_jso
 from tallynet.runtime.api.npz import encode_npz
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
+from tallynet.runtime.api.remedies import REMEDIES, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 from tallynet.tally.histogram import Tally
@@ -74,9 +75,11 @@ class Routes:
         ]
 
     async def get_status(self, _: Request) -> Response:
+        status = self._driver.get_status()
         return build_json_response(
             PeerStatus(
-                **msgspec.structs.asdict(self._driver.get_status()),
+                **msgspec.structs.asdict(status),
+                remedy=REMEDIES.get(status.cause, ""),
                 probe_count=self._settings.probe_count,
                 class_count=self._settings.class_count,
                 averaged_probe_count=self._settings.averaged_probe_count,
@@ -105,7 +108,7 @@ class Routes:
         if result is None:
             if is_pending:  # 503 would claim that the request had no effect
                 return build_json_response(Pending("pending"), 202)
-            raise _build_catching_up_error()
+            raise self._build_catching_up_error()
         if result.state is not VoteState.ACKNOWLEDGED:
             message = _VOTE_CONFLICTS[result.state].format(round_number)
             raise ApiError(409, result.state.value, message)
@@ -161,7 +164,7 @@ class Routes:
         if decision is not None:
             return Response(decision, MESSAGEPACK_TYPE)
         if not self._peer.is_ready:
-            raise _build_catching_up_error()
+            raise self._build_catching_up_error()
         raise ApiError(404, "not_decided", f"this peer knows no decision at height {height}")
 
     async def get_genesis(self, _: Request) -> Response:
@@ -174,7 +177,7 @@ class Routes:
             raise ApiError(400, "invalid_body", str(error)) from error
         await asyncio.to_thread(self._verify_removals, body.removals)
         if not self._peer.is_ready:
-            raise _build_catching_up_error()
+            raise self._build_catching_up_error()
         self._peer.submit_changes([], body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
@@ -221,7 +224,7 @@ class Routes:
             timeout_seconds,
         )
         if not peer.is_ready:
-            raise _build_catching_up_error()
+            raise self._build_catching_up_error()
         return bool(is_final)
 
     async def _fetch_final_result(
@@ -230,7 +233,8 @@ class Routes:
         """Wait until the round is final, then until `read` has its result from other peers."""
         deadline = time.monotonic() + timeout_seconds
         if not await self._wait_until_final(round_number, timeout_seconds):
-            raise ApiError(404, "not_final", f"round {round_number} is not final yet")
+            explanation = explain_status(self._driver.get_status())
+            raise ApiError(404, "not_final", f"round {round_number} is not final: {explanation}")
 
         def request_result() -> _Result | None:
             self._driver.schedule_flush()
@@ -251,6 +255,6 @@ class Routes:
             await self._driver.wait_for_progress(min(remaining, interval_seconds))
         return result
 
-
-def _build_catching_up_error() -> ApiError:
-    return ApiError(503, "catching_up", "the peer is catching up with the network; try again")
+    def _build_catching_up_error(self) -> ApiError:
+        explanation = explain_status(self._driver.get_status())
+        return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")

@@ -243,7 +243,15 @@ class Proposer:
             reachable, leader.promised, self._lacking_labels
         )
         reachable |= PeerSet.from_indices(member.index for member in joins)
-        decision = Decision(*epoch.position, outcome, reachable, joins, removals)
+        decision = Decision(
+            *epoch.position,
+            outcome,
+            reachable,
+            joins,
+            removals,
+            proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
+            quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
+        )
         decision = plan_rebalance(self._settings, epoch, decision, self.supervisor.uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_request(leader.build_accept(0))

@@ -71,6 +71,10 @@ class Supervisor:
         return self._quorum_time < math.inf
 
     @property
+    def quorum_age_seconds(self) -> float:
+        return max(0.0, self._clock.now - self._quorum_time)
+
+    @property
     def reachable(self) -> PeerSet:
         return self._epoch.registry.indices - self.unreachable
 

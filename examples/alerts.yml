@@ -1,0 +1,61 @@
+# Prometheus alert rules for tallynet. They expect one job, named tallynet, for each network.
+# Scrape peers that are always on: a phone that sleeps would raise TallynetPeerDown.
+groups:
+  - name: tallynet
+    rules:
+      - alert: TallynetQuorumUnreachable
+        expr: max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_quorum)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reachable peers: {{ $value }}, which is below the quorum. No round can become final."
+          remedy: Start or reconnect the missing peers; removing them needs a quorum too.
+
+      - alert: TallynetQuorumMarginLow
+        expr: >-
+          0 <= (max by (job) (tallynet_reachable_peers) - max by (job) (tallynet_quorum))
+          < 0.1 * max by (job) (tallynet_registered_peers)
+          and max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_registered_peers)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reachable peers above the quorum: {{ $value }}."
+          remedy: Remove the peers of `tallynet membership list --absent-rounds N` while a quorum is left.
+
+      - alert: TallynetRoundStalled
+        # Set `for` well above the usual duration of a round.
+        expr: >-
+          max by (job) (tallynet_votes) > 0
+          and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1h)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A round has votes, but none has become final for hours.
+          remedy: "`tallynet dashboard` lists the peers and cohorts that have not voted."
+
+      - alert: TallynetAbortsRepeated
+        # Joins and removals abort an attempt too, so only aborts without a final round count.
+        expr: >-
+          max by (job) (delta(tallynet_aborted_attempts_total[30m])) >= 5
+          and max by (job) (delta(tallynet_final_rounds_total[30m])) == 0
+          and max by (job) (changes(tallynet_registered_peers[30m])) == 0
+        labels: {severity: warning}
+        annotations:
+          summary: Attempts keep being aborted, and no round becomes final.
+          remedy: Read `aborted_attempts` in the record of the open round.
+
+      - alert: TallynetPeerBlocked
+        expr: tallynet_cause{cause!~"waiting_for_votes|deciding"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot take part: {{ $labels.cause }}."
+          remedy: "`tallynet cluster status` prints the reason and its remedy."
+
+      - alert: TallynetPeerDown
+        expr: up{job=~"tallynet.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          remedy: Start the peer, or check the token of the scrape.

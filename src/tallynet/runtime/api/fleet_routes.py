@@ -1,0 +1,101 @@
+"""The routes that describe the other peers: the member list, and the open round's attendance."""
+
+import asyncio
+import time
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision, Final
+from tallynet.runtime.api.bodies import Attendance, CohortAttendance, MemberEntry, MemberList
+from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
+from tallynet.runtime.api.parameters import parse_timeout
+from tallynet.runtime.api.remedies import explain_status
+from tallynet.runtime.api.router import Route
+from tallynet.runtime.driver import Driver
+
+DEFAULT_ATTENDANCE_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.5
+_DECISIONS_PER_STEP = 64  # between two steps, the peer handles its other events
+
+
+class FleetRoutes:
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+        self._peer = driver.peer
+        # An index of the decisions below `_next_height`, built by the first request for members.
+        self._next_height = BOOTSTRAP_HEIGHT
+        self._first_rounds: dict[int, int] = {}  # by peer that has joined
+        self._last_voters: dict[int, PeerSet] = {}  # by round: the peers with no later vote
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route("GET", "/v1/members", self.get_members),
+            Route("GET", "/v1/attendance", self.get_attendance),
+        ]
+
+    async def get_members(self, _: Request) -> Response:
+        while self._index_decisions():  # noqa: ASYNC110 (it only yields to other events)
+            await asyncio.sleep(0)
+        if (status := self._driver.get_status()).state != "ready":  # the list may be out of date
+            raise ApiError(503, "catching_up", f"the peer is not ready: {explain_status(status)}")
+        last_rounds = {
+            index: number for number, peers in self._last_voters.items() for index in peers
+        }
+        members = [
+            MemberEntry(
+                index=index,
+                host=member.host,
+                port=member.port,
+                cohort=member.cohort,
+                outbound_only=not member.accepts_inbound,
+                first_round=self._first_rounds.get(index, 1),
+                last_round=last_rounds.get(index),
+            )
+            for index, member in sorted(self._peer.registry.members.items())
+        ]
+        return build_json_response(MemberList(status.last_final_round, members))
+
+    async def get_attendance(self, request: Request) -> Response:
+        deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)
+        while (reply := self._peer.fetch_attendance(time.monotonic())) is None:
+            self._driver.schedule_flush()
+            if (remaining := deadline - time.monotonic()) <= 0:
+                explanation = explain_status(self._driver.get_status())
+                raise ApiError(503, "unavailable", f"no proposer has answered: {explanation}")
+            await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
+        status = self._driver.get_status()
+        unreachable = reply.unreachable if reply.is_voting else NO_PEERS
+        cohorts = {
+            name: CohortAttendance(
+                registered_count=len(indices),
+                vote_count=len(indices & reply.admitted),
+                not_voted=list(indices - reply.admitted - unreachable),
+                unreachable=list(indices & unreachable),
+            )
+            for name, indices in self._peer.registry.cohorts.items()
+        }
+        round_number = status.last_final_round + 1
+        return build_json_response(
+            Attendance(round_number, status.attempt, reply.is_voting, cohorts)
+        )
+
+    def _index_decisions(self) -> bool:
+        """Read the next decisions. Return whether there may be more."""
+        finals: dict[int, PeerSet] = {}
+        stop_height = self._next_height + _DECISIONS_PER_STEP
+        while self._next_height < stop_height:
+            if (encoded := self._peer.read_decision(self._next_height)) is None:
+                break
+            decision = Decision.decode_record(encoded)
+            next_round = decision.compute_next_position().round_number
+            self._first_rounds |= {member.index: next_round for member in decision.joins}
+            if isinstance(decision.outcome, Final):
+                finals[decision.round_number] = decision.outcome.participants
+            self._next_height += 1
+        if finals:
+            rounds, later_voters = self._last_voters | finals, NO_PEERS
+            self._last_voters = {}
+            for number in sorted(rounds, reverse=True):
+                if peers := rounds[number] - later_voters:
+                    self._last_voters[number] = peers
+                    later_voters |= peers
+        return self._next_height == stop_height

@@ -1,0 +1,45 @@
+# Input of `promtool test rules`. Each case lists every alert that fires at a given time.
+rule_files: [../../examples/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy network, an idle one and a small one
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 90x150}
+      - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}
+      - {series: 'tallynet_registered_peers{job="tallynet"}', values: 100x150}
+      - {series: 'tallynet_votes{job="tallynet"}', values: 10x150}
+      - {series: 'tallynet_final_rounds_total{job="tallynet"}', values: 0+1x150}
+      - {series: 'tallynet_aborted_attempts_total{job="tallynet"}', values: 0+1x150}
+      - {series: 'tallynet_cause{job="tallynet",cause="waiting_for_votes"}', values: 1x150}
+      - {series: 'tallynet_cause{job="tallynet",cause="isolated"}', values: 0x150}
+      - {series: 'up{job="tallynet"}', values: 1x150}
+      - {series: 'tallynet_votes{job="tallynet-idle"}', values: 0x150}
+      - {series: 'tallynet_final_rounds_total{job="tallynet-idle"}', values: 7x150}
+      - {series: 'tallynet_reachable_peers{job="tallynet-small"}', values: 2x150}
+      - {series: 'tallynet_quorum{job="tallynet-small"}', values: 2x150}
+      - {series: 'tallynet_registered_peers{job="tallynet-small"}', values: 2x150}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 150m, exp_samples: []}
+
+  - name: every fault
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 65x20 50x130}
+      - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}
+      - {series: 'tallynet_registered_peers{job="tallynet"}', values: 100x150}
+      - {series: 'tallynet_votes{job="tallynet"}', values: 10x150}
+      - {series: 'tallynet_final_rounds_total{job="tallynet"}', values: 7x150}
+      - {series: 'tallynet_aborted_attempts_total{job="tallynet"}', values: 0x100 1+1x50}
+      - {series: 'tallynet_cause{job="tallynet",cause="no_quorum"}', values: 0x20 1x130}
+      - {series: 'up{job="tallynet"}', values: 1x20 0x130}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{alertname="TallynetQuorumMarginLow"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetQuorumUnreachable"}', value: 1}
+          - {labels: '{alertname="TallynetRoundStalled"}', value: 1}
+          - {labels: '{alertname="TallynetAbortsRepeated"}', value: 1}
+          - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
+          - {labels: '{alertname="TallynetPeerDown"}', value: 1}
