@@ -3,6 +3,7 @@ rule_files: [../../examples/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: a healthy network, an idle one and a small one
+    interval: 1m
     input_series:
       - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 90x150}
       - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}
@@ -22,6 +23,7 @@ tests:
       - {expr: ALERTS, eval_time: 150m, exp_samples: []}
 
   - name: every fault
+    interval: 1m
     input_series:
       - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 65x20 50x130}
       - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}

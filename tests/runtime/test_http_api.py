@@ -5,6 +5,7 @@ import io
 import re
 import resource
 import signal
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -13,6 +14,7 @@ import scipy.sparse
 from prometheus_client.parser import text_string_to_metric_families
 
 from tallynet.protocol.genesis import Removal
+from tallynet.runtime.api.application import list_routes
 from tallynet.runtime.api.exchange import MAX_BODY_BYTES
 from tests.cluster.support import wait_until
 from tests.runtime.processes import (
@@ -56,7 +58,7 @@ def compute_expected_tally():
 
 
 def test_openapi_document_lists_exactly_the_routes(peer):
-    routes = Routes.__new__(Routes).list_routes()
+    routes = list_routes(mock.Mock())
     assert sorted((route.method, route.path) for route in routes) == sorted(OPERATIONS)
     assert peer.get_resource("/v1/openapi.json").parse_json() == OPENAPI_DOCUMENT
 
