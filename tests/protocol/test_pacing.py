@@ -5,6 +5,7 @@ import math
 import pytest
 
 from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.placement.placement import MAX_KBPS
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
@@ -43,3 +44,7 @@ def test_large_fragments_queue_for_less_than_a_round_trip(uplink_kbps):
 @pytest.mark.parametrize("uplink_kbps", [1_000, 5_000])
 def test_small_vote_is_sent_in_one_step(uplink_kbps):
     assert len({send_time for send_time, _ in disperse_vote(uplink_kbps, slice_bytes=300)}) == 1
+
+
+def test_rate_that_is_only_a_lower_bound_paces_nothing():
+    assert len({send_time for send_time, _ in disperse_vote(MAX_KBPS, slice_bytes=20_000)}) == 1

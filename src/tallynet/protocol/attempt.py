@@ -50,6 +50,7 @@ from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.roles.voter.leader_contacts import LeaderContacts
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
@@ -112,6 +113,7 @@ class Attempt:
         self.holder = Holder(
             environment, disk, cell, store, cell_acceptor, height_state.runner.prepare_counting
         )
+        self._contacts = LeaderContacts(environment, detector, height, cell)
         self._migration = VoteMigration(
             environment, detector, epoch, cell, height_states, self._disperser
         )
@@ -182,6 +184,8 @@ class Attempt:
             self._disk.request_sync()
             if self.epoch.height > BOOTSTRAP_HEIGHT:
                 self._warm_up()
+        if self._warm_up_time is None and self.is_ready and self.voter.admitted_id is None:
+            self._contacts.check_timeouts()
 
     def _send_freshness_request(self) -> None:
         height = self.epoch.height

@@ -54,6 +54,9 @@ class FailureDetector:
         """Return a number that changes whenever messages to `peer` may have been lost."""
         return self._sessions.get(peer, 0)
 
+    def was_heard(self, peer: int) -> bool:
+        return peer in self._heard_times
+
     def was_heard_since(self, peer: int, time: float) -> bool:
         return self._heard_times.get(peer, -math.inf) >= time
 

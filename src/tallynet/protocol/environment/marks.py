@@ -33,6 +33,7 @@ class Mark(enum.Enum):
     STRAGGLER_TIMEOUT_EXPIRED = enum.auto()
     TASK_SUBSTITUTED = enum.auto()
     VOTE_REBUILT = enum.auto()
+    RESTORE_REFUSED = enum.auto()
     VOTE_LOST = enum.auto()
     VOTE_CARRIED = enum.auto()
     ABORTED_FOR_CELL = enum.auto()

@@ -198,3 +198,8 @@ class Timing:
     def verified_change_lifetime_seconds(self) -> float:
         """How long verified signatures are cached after their last use."""
         return self.demand_lease_seconds
+
+    @property
+    def call_timeout_seconds(self) -> float:
+        """An outbound-only voter calls a leader that has started or restarted within this time."""
+        return self.ping_timeout_seconds + self.ping_interval_seconds

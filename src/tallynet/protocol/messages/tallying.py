@@ -42,7 +42,7 @@ class RestoreRequest(TallyMessage, tag=44):
 
 
 class RestoreReply(TallyMessage, tag=45):
-    fragment: Fragment
+    fragment: Fragment | None  # None: the sender reaches too few holders to rebuild any vote
 
 
 class FragmentsRequest(TallyMessage, tag=46):

@@ -79,6 +79,10 @@ class Cell:
         yield from self._alternate_holders(high_bandwidth, 0)
         yield from self.other_voters
 
+    def list_connected_leaders(self, height: int) -> list[int]:
+        """Return the leader and its standby, to which every voter connects before it votes."""
+        return list(itertools.islice(self.iterate_leaders(height), 2))
+
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
         """Yield the fragment's holder, then the others, from a parity holder, which has no task."""
         yield self.holders[fragment_index]

@@ -81,6 +81,9 @@ class CellLeader:
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
         self._voting_time = math.inf  # when this peer first learned of a vote
+        self._call_deadline = math.inf  # by which every running outbound-only voter has called
+        if self._index in cell.list_connected_leaders(epoch.height):
+            self._call_deadline = self._clock.now + self._timing.call_timeout_seconds
         self._is_leading = False
         self._should_close = False
         self._batch_timer = BatchTimer(environment)
@@ -286,12 +289,18 @@ class CellLeader:
         missing = self._cell.voters - PeerSet.from_indices(admissions)
         if missing - detector.suspected or self._migrations.is_pending(admissions):
             return True
-        # A suspicion from before the voting may be stale, unless a failed dial confirms it. A voter
-        # that the last decision lists as unreachable pings the leader when it returns.
+        # A voter that the last decision lists as unreachable pings the leader when it returns.
+        missing &= self._epoch.layout.reachable
         members = self._epoch.registry.members
+        # Failing to reach an outbound-only voter proves nothing before it has called this process.
+        if self._clock.now < self._call_deadline and not all(
+            members[voter].accepts_inbound or detector.was_heard(voter) for voter in missing
+        ):
+            return True
+        # A suspicion from before the voting may be stale, unless a failed dial confirms it.
         return self._clock.now < start_time + self._timing.close_delay_seconds and not all(
             members[voter].accepts_inbound and detector.has_failed_since(voter, start_time)
-            for voter in missing & self._epoch.layout.reachable
+            for voter in missing
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

@@ -19,7 +19,7 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.placement.delegation import assign_delegates, is_worth_batching
 from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell
-from tallynet.protocol.placement.placement import has_low_bandwidth
+from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
@@ -39,6 +39,8 @@ LARGE_FRAGMENT_BURST_SECONDS = 0.05
 # acknowledgements and receipts of the fragments that arrive meanwhile.
 UPLINK_SHARE = 0.88
 PACKET_OVERHEAD_BYTES = 100
+# A connection sends only this much at once. TCP paces the rest of a longer message by itself.
+INITIAL_WINDOW_BYTES = 14_600
 
 
 @dataclass
@@ -170,12 +172,9 @@ class Disperser:
 
     def _send_fragments(self) -> None:
         now = self._clock.now
-        seconds_per_byte = (
-            8
-            / 1000
-            / UPLINK_SHARE
-            / (self._epoch.registry.members[self._index].uplink_kbps or math.inf)
-        )
+        kbps = self._epoch.registry.members[self._index].uplink_kbps
+        # A measurement of `MAX_KBPS` is only a lower bound.
+        seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
         burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
         if is_worth_batching([fragment.data for fragment in self._queue[0][1]]):
             burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
@@ -184,6 +183,6 @@ class Disperser:
             holder, fragments = self._queue.popleft()
             self._outbox.send_message(holder, StoreFragments(self._epoch.height, fragments))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
-            self._idle_time += byte_count * seconds_per_byte
+            self._idle_time += min(byte_count, INITIAL_WINDOW_BYTES) * seconds_per_byte
         if self._queue:
             self._clock.schedule_check(self._idle_time - burst_seconds / 2)

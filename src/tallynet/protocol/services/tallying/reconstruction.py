@@ -2,11 +2,14 @@
 
 All requests for one vote go to one peer, so a vote is rebuilt once however many of its fragments
 are missing. That peer is the voter if it is reachable, since it has the whole vote.
+
+One peer's failure to rebuild a vote proves a loss only if a quorum of the holders answered it.
+Otherwise it refuses, and the requester turns to the next holder.
 """
 
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
@@ -16,6 +19,7 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.reports import VoteLost
 from tallynet.protocol.messages.tallying import (
@@ -26,6 +30,7 @@ from tallynet.protocol.messages.tallying import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
@@ -41,6 +46,7 @@ class Rebuild:
     retries: Retries
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
     has_failed: bool = False  # each source has answered or is unreachable, at least once
+    is_lost: bool = False  # it has failed, although a quorum of the holders answered
     expiry: float = 0.0
     resume_time: float = 0.0
     fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
@@ -69,7 +75,9 @@ class FragmentReconstruction:
         self._store = store
         self._codec = codec
         self._retries = detector.create_retries()
-        self._sources: dict[int, int] = {}  # by voter: the other peer that was asked last
+        self._sources: dict[int, int] = {}  # by voter: the peer that was asked last
+        self._refusers: set[int] = set()
+        self._restart_time = math.inf  # when to ask them again, if no other source is left
         self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
 
     def request_fragment(
@@ -77,16 +85,16 @@ class FragmentReconstruction:
     ) -> None:
         """Have the fragment added to the store. Repeat the call on every tick until it is."""
         cell = self._store.get_voter_cell(voter)
-        candidates: Iterable[int] = itertools.chain([voter], cell.iterate_holders(voter))
-        own_rebuild = self._rebuilds.get((voter, vote_id))
-        if own_rebuild is not None and own_rebuild.has_failed and own_rebuild.vote is None:
-            # Another peer may reach more holders than this one does.
-            candidates = (peer for peer in candidates if peer != self._index)
-        candidates = itertools.chain(candidates, [self._index])
-        source = self._detector.select_substitute(candidates, self._sources.get(voter))
-        if source is not None and source != self._index:
-            self._sources[voter] = source
-        if source is not None and self._retries.should_transmit((voter, fragment_index), source):
+        holders = (peer for peer in cell.iterate_holders(voter) if peer not in self._refusers)
+        current = self._sources.get(voter)
+        source = self._detector.select_substitute(
+            itertools.chain([voter], holders), None if current in self._refusers else current
+        )
+        if source is None:
+            self._report_exhausted_sources(voter)
+            return
+        self._sources[voter] = source
+        if self._retries.should_transmit((voter, fragment_index), source):
             request = RestoreRequest(
                 self._store.current_height,
                 self._epoch.height,
@@ -129,7 +137,11 @@ class FragmentReconstruction:
         self._answer_requests(rebuild)
 
     def handle_restore_reply(self, sender: int, reply: RestoreReply) -> None:
-        self._store.add_fragments([reply.fragment])
+        if reply.fragment is None:
+            self._refusers.add(sender)
+            self._clock.schedule_check(self._clock.now)
+        else:
+            self._store.add_fragments([reply.fragment])
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):
@@ -151,9 +163,18 @@ class FragmentReconstruction:
         for rebuild in self._rebuilds.values():
             self._request_fragments(rebuild)
 
+    def _report_exhausted_sources(self, voter: int) -> None:
+        """Every reachable holder has refused. Ask them again later, as others may return."""
+        self._store.report_loss(VoteLost(self._epoch.height, voter))
+        now = self._clock.now
+        self._restart_time = min(self._restart_time, now + self._timing.retry_delay_seconds)
+        if self._clock.check_deadline(self._restart_time):
+            self._refusers, self._restart_time = set(), math.inf
+            self._retries = self._detector.create_retries()
+
     def _request_fragments(self, rebuild: Rebuild) -> None:
         height = self._epoch.height
-        if rebuild.vote is None and rebuild.has_failed:
+        if rebuild.vote is None and rebuild.is_lost:
             self._store.report_loss(VoteLost(height, rebuild.voter))
         if rebuild.vote is not None or not self._clock.check_deadline(rebuild.resume_time):
             return
@@ -181,6 +202,14 @@ class FragmentReconstruction:
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""
         rebuild.has_failed = True
+        quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
+        rebuild.is_lost = len(rebuild.answered.intersection(rebuild.cell.holders)) >= quorum
+        if not rebuild.is_lost:  # the cause may be this peer's own links
+            refusal = RestoreReply(self._store.current_height, self._epoch.height, None)
+            for peer in dict.fromkeys(peer for peer, _ in rebuild.requests):
+                self._outbox.count_mark(Mark.RESTORE_REFUSED)
+                self._outbox.send_message(peer, refusal)
+            rebuild.requests.clear()
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
         is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
         rebuild.resume_time = (
