@@ -19,6 +19,7 @@ from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.signatures import sign_change, verify_change
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY, Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
+from tests.simulation import support
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
@@ -54,7 +55,7 @@ def get_peer(simulation, index):
 
 
 def deliver_message(simulation, destination, message, sender=SENDER):
-    simulation.nodes[destination].process.receive_frame(sender, [message])
+    support.deliver_message(simulation, sender, destination, message)
 
 
 def build_decision(simulation, removals):

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
@@ -19,6 +20,7 @@ from tallynet.tally.erasure import decode_fragments
 from tests.simulation.support import (
     PROBE_COUNT,
     admit_votes,
+    deliver_message,
     list_abort_reasons,
     read_tally,
     run_round,
@@ -27,10 +29,6 @@ from tests.simulation.support import (
 
 PEER_COUNT = 8
 ABSTENTIONS = [-1] * PROBE_COUNT
-
-
-def deliver_message(simulation, sender, destination, message):
-    simulation.nodes[destination].process.receive_frame(sender, [message])
 
 
 def test_fragments_in_the_name_of_another_peer_are_no_vote():
@@ -76,7 +74,7 @@ def test_undecodable_uploads_do_not_stop_rounds(is_holder_lost):
         for index, message in enumerate(frame):
             if process.index == 0 and isinstance(message, Upload):
                 slices = [b"\xff" * 20] * len(message.slices)
-                frame[index] = Upload(message.height, message.vote_id, slices)
+                frame[index] = replace(message, slices=slices)
 
     simulation.hooks.on_send.insert(0, corrupt_uploads)
     for round_number in (1, 2, 3):

@@ -66,7 +66,10 @@ def read_tally(simulation, peer, round_number):
 
 def deliver_message(simulation, sender, destination, message):
     """Have `destination` receive `message` as if `sender` had sent it."""
-    simulation.nodes[destination].process.receive_frame(sender, [message])
+    process = simulation.nodes[destination].process
+    if message.height <= process.peer.get_status().height:  # it can compare the chain tag
+        message = process.peer.tag_message(message)
+    process.receive_frame(sender, [message])
 
 
 def list_running_peers(simulation):

@@ -28,6 +28,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
+    deliver_message,
     get_status,
     list_running_peers,
     read_tally,
@@ -84,7 +85,7 @@ def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
     leader = get_status(simulation, 0).cell_leader
     competing_leader, holder = (peer for peer in range(3) if peer != leader)
     prepare = Prepare(Ballot(100, competing_leader, 0), (NO_BALLOT, 0))
-    simulation.nodes[holder].process.receive_frame(competing_leader, [CellRequest(2, prepare)])
+    deliver_message(simulation, competing_leader, holder, CellRequest(2, prepare))
 
     assert len(run_round(simulation, range(3)).counted) == 3
 
@@ -214,9 +215,11 @@ def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_
     simulation = start_network(3)
     peer, now = simulation.nodes[0].process.peer, simulation.scheduler.now
     logs = [(encode_value(CellEntry({voter: bytes(8)})),) for voter in range(2)]
-    peer.handle_message(1, CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0])), now)
+    peer.handle_message(
+        1, peer.tag_message(CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0]))), now
+    )
     log_hash = compute_log_hash(logs[adopted_voter])
-    peer.handle_message(2, CellAdopt(2, Ballot(101, 2, 0), 1, log_hash), now)
+    peer.handle_message(2, peer.tag_message(CellAdopt(2, Ballot(101, 2, 0), 1, log_hash)), now)
 
     state = read_acceptor_state(peer._disk, 2, CELL_LOG)
     assert (state.promised.counter, state.log.entries) == (101, logs[0])

@@ -15,6 +15,8 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import parse_vector
 from tests.simulation.support import (
     PROBE_COUNT,
+    deliver_message,
+    get_status,
     run_round,
     start_network,
 )
@@ -22,7 +24,7 @@ from tests.simulation.support import (
 
 def test_acceptor_refuses_a_final_below_the_quorum():
     simulation = start_network(5)
-    epoch, node = simulation.chain.epoch, simulation.nodes[0]
+    epoch = simulation.chain.epoch
     labels = parse_vector(bytes(4 * PROBE_COUNT), PROBE_COUNT, 5)
     encoded_labels = VectorCodec(PROBE_COUNT, 5, None).encode_labels(labels)
 
@@ -32,7 +34,8 @@ def test_acceptor_refuses_a_final_below_the_quorum():
         decision = Decision(2, epoch.previous_hash, 1, 1, final, epoch.registry.indices)
         entry = encode_proposal(Proposal(decision, encoded_labels))
         accept = Accept(Ballot(ballot_counter, 1, 0), 0, (entry,))
-        node.process.receive_frame(1, [RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)])
+        request = RelayRequest(2, epoch.layout.get_node(0), accept, NO_PEERS)
+        deliver_message(simulation, get_status(simulation, 0).proposer, 0, request)
         simulation.scheduler.advance_time(1)
         return simulation.ledger.heights[2].decision_acceptors[decision.compute_hash()]
 
@@ -47,7 +50,7 @@ def test_undecodable_slice_counts_as_abstentions():
     simulation.clients[0].set_vector(1, abstentions)
     fragment = Fragment(0, get_vote_id(hash_integers(abstentions)), 0, b"\xff" * 200)
     holder = simulation.chain.epoch.layout.cells[0].holders[0]
-    simulation.nodes[holder].process.receive_frame(0, [StoreFragments(2, [fragment])])
+    deliver_message(simulation, 0, holder, StoreFragments(2, [fragment]))
 
     assert len(run_round(simulation, range(5)).counted) == 5
     assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
@@ -72,4 +75,4 @@ def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
     reply = Reply(ballot, newer_log=Log(ballot, entries))
     message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True)
     with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
-        process.peer.handle_message(0, message, process.clock.read_time())
+        deliver_message(simulation, epoch.layout.ranked[0], process.index, message)

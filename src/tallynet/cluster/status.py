@@ -91,8 +91,9 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:
     """The proposer collects the counts of all cells; other peers know only what it told them."""
     is_ready, is_proposer = status.state == "ready", status.peer == status.proposer
-    is_connected = status.cause != "isolated"
-    return (status.height, is_connected, is_ready, is_proposer, status.progress.vote_count)
+    is_connected, is_on_chain = status.cause != "isolated", status.cause != "diverged"
+    vote_count = status.progress.vote_count
+    return (is_on_chain, status.height, is_connected, is_ready, is_proposer, vote_count)
 
 
 def _find_removed_indices(results: Mapping[PeerEntry, PeerStatus | ClientError]) -> set[int]:
@@ -109,7 +110,8 @@ def _build_peer_report(
 ) -> PeerReport:
     if isinstance(result, PeerStatus):
         state: PeerState = "removed" if is_removed else result.state
-        return PeerReport(peer.index, peer.host, state, pid, result, result.storage_error)
+        error = result.progress.reason if result.cause == "diverged" else result.storage_error
+        return PeerReport(peer.index, peer.host, state, pid, result, error)
     if pid is None:
         return PeerReport(peer.index, peer.host, "stopped", None, None, None)
     return PeerReport(peer.index, peer.host, "unresponsive", pid, None, str(result))

@@ -5,9 +5,18 @@ from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
+DIVERGENCE_REASON = (
+    "this peer has another chain of decisions than the peers around it, as after their restore from"
+    " a backup; to follow theirs, stop it and move its state directory away"
+)
+
 
 def diagnose_round(
-    attempt: Attempt | None, heartbeats: Heartbeats, quorum: int, is_write_stalled: bool
+    attempt: Attempt | None,
+    heartbeats: Heartbeats,
+    quorum: int,
+    is_write_stalled: bool,
+    is_diverged: bool,
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.progress_report
@@ -16,6 +25,8 @@ def diagnose_round(
     if is_write_stalled:
         cause = "storage_failing"
         reason = "this peer is waiting for its disk, and does not answer other peers"
+    elif is_diverged:
+        cause, reason = "diverged", DIVERGENCE_REASON
     elif attempt is None:
         cause, reason = "not_registered", "this peer is not registered"
     elif heartbeats.is_isolated:

@@ -83,6 +83,7 @@ class VoteResult(Struct, frozen=True):
 Cause = Literal[
     "storage_failing",
     "removed",
+    "diverged",  # the peers around this one have another chain of decisions
     "not_registered",
     "isolated",
     "no_quorum",
@@ -103,6 +104,7 @@ class Status(Struct, frozen=True):
     proposer: int | None
     cell: int | None
     cell_leader: int | None
+    conflicting_peers: list[int]  # those that were found to have another chain of decisions
     progress: Progress
     cause: Cause
     vote: Literal["none", "pending", "admitted"]  # of this peer, in the open attempt

@@ -12,7 +12,11 @@ from collections.abc import Callable, Iterable
 from random import Random
 from typing import Any
 
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.round_records import (
@@ -108,6 +112,7 @@ class Peer:
         self._detector = detector = FailureDetector(environment, get_height)
         self._verifier = verifier = ChangeVerifier(environment, get_height, genesis)
         self._freshness = Freshness(environment, disk, get_height)
+        self._conflicts = ChainConflicts(environment, detector, random, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
             environment, detector, disk, random, history, self._labels
@@ -126,14 +131,12 @@ class Peer:
             Heartbeat: self._heartbeats.handle_heartbeat,
             HeartbeatReply: self._heartbeats.handle_reply,
             Decided: self._handle_decided,
-            HistoryRequest: self._catch_up.handle_request,
+            HistoryRequest: self._handle_history_request,
             HistoryPage: self._verifier.guard_handler(self._catch_up.handle_page),
             LabelsRequest: self._labels.handle_request,
             LabelsReply: self._labels.handle_reply,
             FreshnessReply: self._handle_freshness_reply,
-            ForwardedReply: lambda _, item: forward_reply(
-                self._outbox, history.height, item.route, item.reply
-            ),
+            ForwardedReply: self._forward_reply,
             MeasurementRequest: self._meter.handle_request,
             MeasurementReply: self._meter.handle_reply,
             JoinRequest: self._handle_join_request,
@@ -144,7 +147,7 @@ class Peer:
 
     def handle_message(self, sender: int, message: Message, now: float) -> None:
         self._clock.advance_time(now)
-        if self._is_write_stalled:
+        if self._is_write_stalled or not self._conflicts.check_message(sender, message):
             return
         if type(message) is not Ping:
             self._detector.record_message(sender)
@@ -192,13 +195,28 @@ class Peer:
             self._dispatch_stored_message(self._identity.index, message)
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
-        return self._outbox.take_effects(batch, self._clock.deadline)
+        effects = self._outbox.take_effects(batch, self._clock.deadline)
+        effects.messages = [(peer, self.tag_message(item)) for peer, item in effects.messages]
+        return effects
+
+    def tag_message(self, message: Message) -> Message:
+        """Return `message` as this peer sends it."""
+        return replace(message, chain_tag=self._history.get_chain_tag(message.height))
 
     # Client requests
 
     @property
     def is_ready(self) -> bool:
-        return self._attempt is not None and self._attempt.is_ready
+        is_confirmed = self._attempt is not None and self._attempt.is_ready
+        return is_confirmed and not self._conflicts.is_diverged
+
+    @property
+    def conflicting_peers(self) -> PeerSet:
+        return self._conflicts.peers
+
+    @property
+    def is_diverged(self) -> bool:
+        return self._conflicts.is_diverged
 
     @property
     def lacks_quorum(self) -> bool:
@@ -234,12 +252,13 @@ class Peer:
             cell_leader=self._find_unsuspected(cell.iterate_leaders(epoch.height) if cell else ()),
             progress=progress,
             cause=cause,
+            conflicting_peers=list(self.conflicting_peers),
             vote="none" if voter is None else voter.state,
         )
 
     def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
         self._clock.advance_time(now)
-        if self._attempt is None or not self._attempt.is_ready:
+        if self._attempt is None or not self.is_ready:
             return VoteResult(VoteState.CATCHING_UP)
         if round_number == self._history.epoch.round_number:
             return self._attempt.voter.submit_vote(vote)
@@ -317,7 +336,9 @@ class Peer:
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         quorum = self.registry.compute_quorum(self._identity.settings)
-        return diagnose_round(self._attempt, self._heartbeats, quorum, self._is_write_stalled)
+        return diagnose_round(
+            self._attempt, self._heartbeats, quorum, self._is_write_stalled, self.is_diverged
+        )
 
     # Messages
 
@@ -344,6 +365,17 @@ class Peer:
         """Handle a message whose connection is no longer at hand to be closed for an error."""
         with contextlib.suppress(RemoteProtocolError):
             self._dispatch_message(sender, message)
+
+    def _handle_history_request(self, sender: int, request: HistoryRequest) -> None:
+        if self.is_diverged:  # a peer from before the fork must not follow this side
+            self._outbox.send_message(sender, HistoryPage(self._history.height, [], None))
+        else:
+            self._catch_up.handle_request(sender, request)
+
+    def _forward_reply(self, sender: int, message: ForwardedReply) -> None:
+        # The reply leaves with this peer's chain tag, so the origin's must have been compared.
+        if message.reply.height <= message.height <= self._history.height:
+            forward_reply(self._outbox, self._history.height, message.route, message.reply)
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(sender, reply)
@@ -389,7 +421,8 @@ class Peer:
         early_messages = list(self._early)
         self._early.clear()
         for sender, message in early_messages:
-            self._dispatch_stored_message(sender, message)
+            if self._conflicts.check_message(sender, message):
+                self._dispatch_stored_message(sender, message)
 
     def _start_attempt(self) -> Attempt | None:
         """Return None for a peer that has not joined yet, or has been removed."""

@@ -24,7 +24,7 @@ async def ping_contacts(peer: Peer, transport: Transport, contacts: Sequence[Mem
     delay_seconds = FIRST_DELAY_SECONDS
     await asyncio.sleep(delay_seconds)
     while not peer.is_ready:
-        frame = encode_messages([Ping(peer.get_status().height)])
+        frame = encode_messages([peer.tag_message(Ping(peer.get_status().height))])
         unknown = filter(peer.registry.is_unused_index, itertools.islice(indices, len(contacts)))
         for index in itertools.islice(unknown, CONTACTS_PER_STEP):
             transport.send_frame(index, frame)

@@ -11,6 +11,8 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.protocol.diagnosis import DIVERGENCE_REASON
 from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
@@ -75,6 +77,7 @@ class Driver:
         self._removed_count = 0
         self._is_removed = False
         self._lacked_quorum = False
+        self._logged_conflict = (NO_PEERS, False)
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
@@ -239,6 +242,17 @@ class Driver:
             # Otherwise this peer would answer pings, and keep roles that it cannot perform.
             self.transport.suspend_traffic()
 
+    def _log_conflict(self) -> None:
+        known_peers, was_diverged = self._logged_conflict
+        peers, is_diverged = self._logged_conflict = (
+            self.peer.conflicting_peers,
+            self.peer.is_diverged,
+        )
+        for peer in peers - known_peers:
+            log_warning("chain_conflict", remote=peer)
+        if is_diverged and not was_diverged:
+            log_warning("chain_diverged", reason=DIVERGENCE_REASON)
+
     def _handle_state_change(self) -> None:
         # While a network starts, its quorum is missing as a matter of course.
         if (lacks_quorum := self.peer.is_ready and self.peer.lacks_quorum) != self._lacked_quorum:
@@ -247,6 +261,7 @@ class Driver:
                 log_warning("quorum_unreachable", reason=self.get_status().progress.reason)
             else:
                 log_info("quorum_reachable")
+        self._log_conflict()
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])

@@ -26,6 +26,7 @@ from tallynet.protocol.messages.relay import RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import CloseRequest
 from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
 from tallynet.simulation.bounds import FaultBounds
+from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
 from tallynet.simulation.scenario import Fault, LinkFaults, build_member
@@ -74,6 +75,7 @@ class FaultInjector:
             Fault.CLOCK_JUMP: self._shift_clock,
             Fault.JOIN: self._join_node,
             Fault.REMOVAL: self._remove_nodes,
+            Fault.DIVERGENCE: self._diverge_node,
         }
         simulation.hooks.on_send.append(self._handle_send)
         simulation.hooks.on_write.append(self._handle_write)
@@ -197,6 +199,13 @@ class FaultInjector:
     def _shift_clock(self, node: Node) -> None:
         if node.process is not None:
             node.process.shift_clock(self._random.choice([-10, -1, 2, 30, 3_600]))
+
+    def _diverge_node(self, node: Node) -> None:
+        simulation = self._simulation
+        has_chain = all(other.storage.get_height() > 1 for other in simulation.nodes.values())
+        if has_chain and node.process is not None and len(node.process.peer.registry.members) > 1:
+            self._crash_node(node)
+            start_diverged_process(simulation, node.index)
 
     def _roll_back_node(self, node: Node) -> None:
         if snapshots := self._snapshots[node.index]:

@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import decode_messages, encode_messages, split_frames
 from tallynet.protocol.messages.relay import RelayChunk
-from tallynet.simulation.node import Environment, Node, Process
+from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.scenario import LinkFaults
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
@@ -43,9 +43,15 @@ class Network:
         self._random = environment.random
         self._connections: defaultdict[int, set[int]] = defaultdict(set)
         self._arrival_times: dict[tuple[int, int], float] = {}
-        environment.hooks.on_send.append(self._send_frame)
-        environment.hooks.on_connect.append(self._open_connection)
-        environment.hooks.on_stop.append(self._reset_connections)
+        self._substitutes: dict[int, Node] = {}
+        self._listen_to(environment.hooks)
+        environment.hooks.on_start.append(self._stop_substitute)
+
+    def attach_substitute(self, node: Node) -> None:
+        """Let `node`, which has its own hooks, use a stopped peer's links until that starts."""
+        self._stop_substitute(node)
+        self._substitutes[node.index] = node
+        self._listen_to(node.environment.hooks)
 
     def remove_cut(self, cut: Cut) -> None:
         if cut in self.cuts:
@@ -61,10 +67,22 @@ class Network:
             sides.append((destination, source))
         for local, remote in sides:
             self._connections[local].discard(remote)
-            process = self._nodes[local].process
+            process = self._get_process(local)
             if process and self._random.random() < self._scenario.failure_report_probability:
                 report_delay = delay + self._draw_latency()
                 self._scheduler.call_later(report_delay, process.report_failure, remote)
+
+    def _listen_to(self, hooks: Hooks) -> None:
+        hooks.on_send.append(self._send_frame)
+        hooks.on_connect.append(self._open_connection)
+        hooks.on_stop.append(self._reset_connections)
+
+    def _stop_substitute(self, successor: Node | Process) -> None:
+        if (node := self._substitutes.pop(successor.index, None)) is not None:
+            node.stop_process()
+
+    def _get_process(self, peer: int) -> Process | None:
+        return self._substitutes.get(peer, self._nodes[peer]).process
 
     def _draw_latency(self) -> float:
         return (0.2 + 0.8 * self._random.random()) * self._scenario.max_latency_seconds
@@ -118,11 +136,11 @@ class Network:
                     delay = self._random.random() * _CONNECT_TIMEOUT_SECONDS
                     self.fail_connection(source, destination, delay)
                 return
-        process = self._nodes[destination].process
+        process = self._get_process(destination)
         if process is None or source in process.peer.registry.removed:
             self.fail_connection(source, destination)
             return
-        if self._nodes[source].process is not None:
+        if self._get_process(source) is not None:
             self._connections[source].add(destination)
             self._connections[destination].add(source)
         if messages:

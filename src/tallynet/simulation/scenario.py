@@ -42,6 +42,12 @@ class Fault(enum.Enum):
     CLOCK_JUMP = enum.auto()
     JOIN = enum.auto()
     REMOVAL = enum.auto()
+    DIVERGENCE = enum.auto()
+
+
+# After these, a peer can be from before the fork, and may rightly follow the diverged peer.
+_EXCLUDED_BY_DIVERGENCE = {Fault.WIPE, Fault.ROLLBACK, Fault.SPLIT_HISTORY, Fault.JOIN}
+_INDEPENDENT_FAULTS = [fault for fault in Fault if fault is not Fault.DIVERGENCE]
 
 
 class DiskModel(enum.Enum):
@@ -152,6 +158,9 @@ def generate_scenario(seed: int) -> Scenario:
     if random.random() < 0.06:
         weights = {**scenario.fault_weights, Fault.WIPE: 3.0}
         return replace(scenario, fault_weights=weights, disk_model=DiskModel.UNLIMITED_WIPES)
+    if seed % 2 and _EXCLUDED_BY_DIVERGENCE.isdisjoint(scenario.fault_weights):
+        weights = {**scenario.fault_weights, Fault.DIVERGENCE: 2.0}
+        scenario = replace(scenario, fault_weights=weights)
     if random.random() < 0.15:
         return replace(scenario, chunk_seconds=random.choice([0.5, 2.0]))
     return scenario
@@ -192,7 +201,7 @@ def _generate_members(random: Random, peer_count: int) -> tuple[Member, ...]:
 def _add_faults(random: Random, scenario: Scenario) -> Scenario:
     """Enable a random subset of the faults, because some faults hide the effects of others."""
     enabled_share = random.choice([0.15, 0.3, 0.6, 1.0])
-    faults = [fault for fault in Fault if random.random() < enabled_share]
+    faults = [fault for fault in _INDEPENDENT_FAULTS if random.random() < enabled_share]
     link_faults = LinkFaults(
         loss_probability=random.choice([0, 0, 0.01, 0.05, 0.2]),
         duplication_probability=random.choice([0, 0.02, 0.2]),
@@ -226,7 +235,9 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
             [30, 60, 120] if len(scenario.genesis.members) <= 30 else [40]
         ),
         link_faults=link_faults if random.random() < 0.7 else LinkFaults(),
-        fault_weights={f: random.choice([1.0, 3.0]) for f in faults or [random.choice([*Fault])]},
+        fault_weights={
+            f: random.choice([1.0, 3.0]) for f in faults or [random.choice(_INDEPENDENT_FAULTS)]
+        },
         fault_interval_seconds=random.choice([1, 3, 8]),
         max_fault_seconds=random.choice([3, 15, 40]),
         trigger_probability=random.choice([0, 0.5, 0.9]),

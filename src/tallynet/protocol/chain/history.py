@@ -3,6 +3,7 @@
 import bisect
 from array import array
 from dataclasses import dataclass
+from functools import lru_cache
 
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.genesis import Genesis, Removal
@@ -12,6 +13,9 @@ from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
 from tallynet.protocol.records.registry import Registry, build_registry
+
+CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
+CACHED_TAG_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -49,6 +53,7 @@ class History:
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
         self.epoch = self.build_epoch(self.height)
+        self.get_chain_tag = lru_cache(maxsize=CACHED_TAG_COUNT)(self._compute_chain_tag)
 
     @property
     def first_retained_round(self) -> int:
@@ -99,6 +104,13 @@ class History:
         layout = build_layout(settings, build_placement(settings, registry, placed), reachable)
         graph = build_task_graph(settings, layout)
         return Epoch(*position, registry, layout, graph, placement_height)
+
+    def _compute_chain_tag(self, height: int) -> int:
+        """Return what names the chain below `height`, which must not be above this peer's."""
+        if height <= BOOTSTRAP_HEIGHT:
+            return 0  # the handshake has compared the genesis
+        source = self.epoch if height == self.height else self.get_decision(height)
+        return int.from_bytes(source.previous_hash[:CHAIN_TAG_BYTES])
 
     def _compute_last_height(self, round_number: int) -> int:
         """Return the height of the round's last attempt so far. The bootstrap is round 0."""

@@ -5,8 +5,13 @@ from msgspec import Struct
 from tallynet.consensus.messages import Natural
 
 
-class Message(Struct, array_like=True, gc=False):
-    height: Natural
+class _ChainTagged(Struct, array_like=True, gc=False, kw_only=True):
+    # `Peer` sets it for each message that leaves; see chain/conflicts.py. It is encoded last.
+    chain_tag: Natural = 0
+
+
+class Message(_ChainTagged):
+    height: Natural  # the lowest that the sender does not know to be decided
 
 
 class AttemptMessage(Message):

@@ -1,0 +1,84 @@
+"""Keeps peers whose chains of decisions differ from working together.
+
+Chains fork only beyond the fault bounds, as when most disks are restored from a backup. Votes are
+coded against the previous labels, so one from another chain would be counted for other classes.
+
+Each message has a *chain tag*: a prefix of the hash of the decision below its height. A receiver at
+that height or above compares it with its own chain. If they differ, it drops the message, treats
+the sender as unreachable, and returns a `Pong` of that height, in which the sender finds the same
+difference. A receiver below that height cannot compare, but then it asks for the missing decisions,
+and the other side compares the tag of that request.
+"""
+
+from random import Random
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.links import Pong
+
+# Each new conflict is followed by pings to this many holders, so that a peer on the losing side
+# soon knows that, although it may have nothing else to send.
+PING_COUNT = 3
+
+
+class ChainConflicts:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, random: Random, history: History
+    ) -> None:
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._settings = environment.identity.settings
+        self._detector = detector
+        self._random = random
+        self._history = history
+        self._peers = NO_PEERS
+
+    @property
+    def peers(self) -> PeerSet:
+        """The registered peers whose last comparable message was from another chain."""
+        return self._peers and self._peers & self._history.epoch.registry.indices
+
+    @property
+    def is_diverged(self) -> bool:
+        """Whether so many peers have another chain that this peer's own cannot take its vote."""
+        if not (peers := self.peers):
+            return False
+        registry, holders = self._history.epoch.registry, self._get_holders()
+        has_quorum = len(registry.indices - peers) >= registry.compute_quorum(self._settings)
+        return not has_quorum or 2 * len(holders & peers) > len(holders)
+
+    def check_message(self, sender: int, message: Message) -> bool:
+        """Return whether to handle `message`. If not, it is no sign of life either."""
+        height = message.height
+        if not 0 < height <= self._history.height:
+            # A higher `Pong` answers a message of this peer whose tag the sender has accepted.
+            is_accepted = height > 0 and type(message) is Pong
+        elif not (is_accepted := message.chain_tag == self._history.get_chain_tag(height)):
+            self._add_conflict(sender)
+            if type(message) is not Pong:
+                self._outbox.send_message(sender, Pong(height))
+        if not self._peers or sender not in self._peers:
+            return True
+        if is_accepted:  # it has a new disk
+            self._peers -= PeerSet.from_indices([sender])
+            self._outbox.notify_progress()
+        return is_accepted
+
+    def _add_conflict(self, peer: int) -> None:
+        self._outbox.count_mark(Mark.CHAIN_CONFLICT)
+        self._detector.handle_connection_failure(peer)
+        if peer not in self._peers:
+            self._peers |= PeerSet.from_indices([peer])
+            self._outbox.notify_progress()
+            holders = [item for item in self._get_holders() - self._peers if item != self._index]
+            for holder in self._random.sample(holders, min(PING_COUNT, len(holders))):
+                self._detector.send_ping(holder)
+
+    def _get_holders(self) -> PeerSet:
+        """Return those of this peer's cell or, if it is not registered, of any cell."""
+        layout = self._history.epoch.layout
+        return (layout.get_cell(self._index) or layout.cells[0]).rule.members

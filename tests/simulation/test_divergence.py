@@ -1,0 +1,85 @@
+"""Peers whose chains of decisions differ do not work together, and say so."""
+
+import pytest
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.links import Ping
+from tallynet.simulation.divergence import start_diverged_process
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    count_sent_messages,
+    get_status,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+
+def diverge_peer(simulation, peer):
+    simulation.scheduler.advance_time(3)  # the last decision is fsynced
+    simulation.stop_peers([peer])
+    return start_diverged_process(simulation, peer)
+
+
+@pytest.mark.parametrize("missed_round_count", [0, 2])
+@pytest.mark.parametrize("role", ["proposer", "cell_leader", "phone"])
+def test_diverged_peer_neither_votes_nor_delays_the_round(role, missed_round_count):
+    members = [build_member(index, accepts_inbound=index < 6) for index in range(7)]
+    simulation = start_network(members, straggler_timeout_seconds=600)
+    run_round(simulation, range(7))
+    peer = getattr(get_status(simulation, 0), role, 6)
+    others = [index for index in range(7) if index != peer]
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([peer])
+    for _ in range(missed_round_count):
+        run_round(simulation, others)
+    process = diverge_peer(simulation, peer)
+
+    for _ in range(2):  # each must be final long before the straggler timeout
+        assert sorted(run_round(simulation, others).counted) == others
+
+    status = process.peer.get_status()
+    assert (status.state, status.cause) == ("catching_up", "diverged")
+    assert "another chain" in status.progress.reason
+    assert set(status.conflicting_peers) <= set(others) and len(status.conflicting_peers) >= 3
+    statuses = [get_status(simulation, index) for index in others]
+    assert {status.state for status in statuses} == {"ready"}
+    assert {index for status in statuses for index in status.conflicting_peers} == {peer}
+
+
+def test_diverged_peer_that_is_ahead_is_found_by_the_others():
+    simulation = start_network(5)
+    process = diverge_peer(simulation, 4)
+    simulation.scheduler.advance_time(0.5)
+    simulation.stop_peers([0])
+    start_peers(simulation, [0])  # a new process, which knows of no conflict
+
+    simulation.nodes[0].process.receive_frame(4, [Ping(9, chain_tag=1)])
+    simulation.scheduler.advance_time(1)
+
+    assert get_status(simulation, 0).conflicting_peers == [4]
+    assert process.peer.is_diverged
+
+
+def test_peer_takes_part_again_with_an_empty_disk():
+    simulation = start_network(5)
+    diverge_peer(simulation, 4)
+    run_round(simulation, range(4))
+    assert simulation.count_marks()[Mark.CHAIN_CONFLICT]
+
+    simulation.wipe_peer(4)
+    start_peers(simulation, [4])
+
+    assert sorted(run_round(simulation, range(5)).counted) == list(range(5))
+    assert not any(get_status(simulation, index).conflicting_peers for index in range(5))
+
+
+def test_conflict_causes_no_endless_exchange():
+    simulation = start_network(5)
+    diverge_peer(simulation, 4)
+    simulation.scheduler.advance_time(10)
+    counts = count_sent_messages(simulation)
+
+    simulation.scheduler.advance_time(60)
+
+    assert 0 < counts.total() < 200  # of the other four peers, with their gossip
