@@ -74,6 +74,17 @@ def test_peer_takes_part_again_with_an_empty_disk():
     assert not any(get_status(simulation, index).conflicting_peers for index in range(5))
 
 
+def test_network_that_needs_every_vote_continues_after_the_conflict():
+    simulation = start_network(12, quorum_percent=100, holders_per_cell=6)
+    diverge_peer(simulation, 4)
+    simulation.scheduler.advance_time(30)
+    assert any(get_status(simulation, index).cause == "diverged" for index in (0, 1, 2, 3, 5))
+
+    start_peers(simulation, [4])  # from its own disk
+
+    assert len(run_round(simulation, range(12)).counted) == 12
+
+
 def test_conflict_causes_no_endless_exchange():
     simulation = start_network(5)
     diverge_peer(simulation, 4)
@@ -82,4 +93,5 @@ def test_conflict_causes_no_endless_exchange():
 
     simulation.scheduler.advance_time(60)
 
-    assert 0 < counts.total() < 200  # of the other four peers, with their gossip
+    # Timers allow each of the other four about one a second; an exchange of `Pong`s makes 15.
+    assert 0 < counts.total() < 4 * 60 * 2

@@ -176,6 +176,7 @@ class Peer:
             self._clock.schedule_tick()
             return
         self._detector.check_timeouts()
+        self._conflicts.check_timeouts()
         self._verifier.check_timeouts()
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting
         self._heartbeats.check_timeouts()

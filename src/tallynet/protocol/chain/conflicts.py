@@ -21,7 +21,8 @@ from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.links import Pong
 
 # Each new conflict is followed by pings to this many holders, so that a peer on the losing side
-# soon knows that, although it may have nothing else to send.
+# soon knows that, although it may have nothing else to send. As many of the conflicting peers are
+# pinged once per heartbeat interval, since a conflict ends when its peer gets another disk.
 PING_COUNT = 3
 
 
@@ -29,13 +30,16 @@ class ChainConflicts:
     def __init__(
         self, environment: Environment, detector: FailureDetector, random: Random, history: History
     ) -> None:
+        self._clock = environment.clock
         self._outbox = environment.outbox
+        self._timing = environment.identity.timing
         self._index = environment.identity.index
         self._settings = environment.identity.settings
         self._detector = detector
         self._random = random
         self._history = history
         self._peers = NO_PEERS
+        self._ping_time = self._clock.now
 
     @property
     def peers(self) -> PeerSet:
@@ -63,10 +67,17 @@ class ChainConflicts:
                 self._outbox.send_message(sender, Pong(height))
         if not self._peers or sender not in self._peers:
             return True
-        if is_accepted:  # it has a new disk
+        if is_accepted:
             self._peers -= PeerSet.from_indices([sender])
             self._outbox.notify_progress()
+            self._ping_sample(self.peers)
         return is_accepted
+
+    def check_timeouts(self) -> None:
+        if (peers := self.peers) and self._clock.check_deadline(self._ping_time):
+            self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
+            self._clock.schedule_check(self._ping_time)
+            self._ping_sample(peers)
 
     def _add_conflict(self, peer: int) -> None:
         self._outbox.count_mark(Mark.CHAIN_CONFLICT)
@@ -74,9 +85,13 @@ class ChainConflicts:
         if peer not in self._peers:
             self._peers |= PeerSet.from_indices([peer])
             self._outbox.notify_progress()
-            holders = [item for item in self._get_holders() - self._peers if item != self._index]
-            for holder in self._random.sample(holders, min(PING_COUNT, len(holders))):
-                self._detector.send_ping(holder)
+            self._clock.schedule_tick()
+            self._ping_sample(self._get_holders() - self._peers)
+
+    def _ping_sample(self, peers: PeerSet) -> None:
+        others = [peer for peer in peers if peer != self._index]
+        for peer in self._random.sample(others, min(PING_COUNT, len(others))):
+            self._detector.send_ping(peer)
 
     def _get_holders(self) -> PeerSet:
         """Return those of this peer's cell or, if it is not registered, of any cell."""
