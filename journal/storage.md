@@ -66,7 +66,8 @@ synced block on such an error causes a rollback or detected damage, as below.
 | index that disagrees with the table | `integrity_check` at start; `quick_check` omits this comparison |
 | row missing at start | the row count in the header row, written in each commit |
 | row missing later | an in-memory index of the keys, with 8 bytes for each name |
-| damaged or missing WAL, or an older copy | nothing: it is a rollback, which the quorum rule tolerates within its bounds |
+| damaged or missing WAL | the commit counter; see storage-faults.md |
+| an older copy of `state/` | nothing: it is a rollback, which the quorum rule tolerates within its bounds |
 
 Checksums alone were the first idea, and are not enough: a flipped bit in a key makes the lookup
 miss, and a miss has no checksum. A sum of checksums for each table and number would catch it, but

@@ -1,12 +1,10 @@
 """Start, stop and recovery of a real peer process."""
 
 import asyncio
-import contextlib
 import json
 import resource
 import shutil
 import socket
-import sqlite3
 import subprocess
 import sys
 
@@ -19,6 +17,7 @@ from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.runtime.database import DATABASE_NAME
 from tests.cluster.support import wait_until
 from tests.runtime import support
+from tests.runtime.databases import execute_statement
 from tests.runtime.processes import (
     WAIT,
     PeerProcess,
@@ -94,21 +93,52 @@ def test_peer_catches_up_after_losing_its_database(prepare_network, fault):
     assert (peer.path / "state" / "damaged-1" / DATABASE_NAME).exists() == (fault == "damaged")
 
 
-def test_damage_found_while_running_is_handled_as_a_lost_disk(prepare_network):
+def test_rows_damaged_on_every_peer_are_fetched_again(prepare_network):
+    _, peers = prepare_network(3)
+    start_peers(peers)
+    labels = [run_round(peers, round_number) for round_number in range(1, 7)]
+
+    def damage_row(peer, table, number):
+        statement = f"UPDATE entries SET value = x'00' WHERE kind = {table:d} AND number = {number}"
+        execute_statement(peer.path / "state", statement)
+
+    damage_row(peers[0], Table.LABELS, 1)  # it is on the disk only
+    with pytest.raises(ConnectionError):
+        peers[0].get_resource("/v1/rounds/1/labels")
+    wait_until(lambda: peers[0].has_logged("database_damaged"))
+    peers[0].wait_for_state()
+    assert peers[0].get_resource(f"/v1/rounds/1/labels{WAIT}").body == labels[0]
+
+    run_round(peers, 7)
+    for number, peer in enumerate(peers, 2):
+        peer.kill()
+        damage_row(peer, Table.LABELS, number)
+    damage_row(peers[0], Table.DECISION, 2)
+    damage_row(peers[1], Table.DECISION, 4)
+    start_peers(peers)
+    run_round(peers, 8)
+    for peer in peers:
+        for round_number, expected_labels in enumerate(labels, 1):
+            reply = peer.get_resource(f"/v1/rounds/{round_number}/labels{WAIT}")
+            assert reply.body == expected_labels
+
+
+def test_running_peer_notices_that_its_directories_are_gone(prepare_network):
     _, peers = prepare_network(3)
     start_peers(peers)
     labels, peer = run_round(peers, 1), peers[0]
-    for round_number in range(2, 7):  # afterwards, round 1 is on the disk only
-        run_round(peers, round_number)
-    database_path = peer.path / "state" / DATABASE_NAME
-    with contextlib.closing(sqlite3.connect(database_path)) as connection, connection:
-        connection.execute("DELETE FROM entries WHERE kind = ?", [int(Table.LABELS)])
+    shutil.rmtree(peer.path / "state")
     with pytest.raises(ConnectionError):
-        peer.get_resource("/v1/rounds/1/labels")
-    wait_until(lambda: peer.has_logged("database_damaged"))
+        peer.put_vote(2, generate_vote(0))
+    wait_until(lambda: peer.has_logged("database_missing"))
     peer.wait_for_state()
     assert peer.get_resource(f"/v1/rounds/1/labels{WAIT}").body == labels
-    assert (peer.path / "state" / "damaged-1" / DATABASE_NAME).exists()
+
+    shutil.rmtree(peer.path)
+    with pytest.raises(ConnectionError):
+        peer.put_vote(2, generate_vote(0))
+    assert peer.wait_for_exit() == 1
+    assert peer.has_logged("was deleted, moved or replaced")
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")

@@ -1,47 +1,36 @@
 """The database returns what was committed, or reports damage."""
 
-import asyncio
 import contextlib
 import functools
+import hashlib
 import random
+import shutil
 import sqlite3
+from pathlib import Path
 
+import msgspec
 import pytest
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime import database
-from tallynet.runtime.database import DATABASE_NAME, DatabaseDamagedError, Owner
-from tallynet.runtime.storage import StorageUnavailableError, open_storage, quarantine_database
+from tallynet.runtime.database import (
+    DATABASE_NAME,
+    DatabaseDamagedError,
+    Owner,
+    StorageUnavailableError,
+)
+from tallynet.runtime.state_directory import open_storage
+from tallynet.runtime.storage import Storage
+from tests.runtime.databases import (
+    OWNER,
+    ROWS,
+    execute_statement,
+    open_database,
+    store_rows,
+    write_batch,
+)
 from tests.runtime.support import run_async
-
-OWNER = Owner(bytes(32), 3)
-ROWS = {
-    Key(Table.ACCEPTOR, number, bytes([name])): random.Random(name).randbytes(name * 900)
-    for number in range(2)
-    for name in range(7)
-}
-
-
-def open_database(state_path):
-    return contextlib.closing(open_storage(state_path, OWNER))
-
-
-def execute_statement(state_path, statement):
-    with contextlib.closing(sqlite3.connect(state_path / DATABASE_NAME)) as connection, connection:
-        connection.execute(statement)
-
-
-async def write_batch(storage, batch):
-    result = asyncio.get_running_loop().create_future()
-    storage.start_write(batch, result.set_result)
-    if error := await result:
-        raise error
-
-
-async def store_rows(state_path):
-    with open_database(state_path) as storage:
-        await write_batch(storage, WriteBatch(ROWS, {}))
 
 
 @run_async
@@ -137,36 +126,7 @@ async def test_changed_row_is_detected_by_reads_and_at_start(tmp_path, statement
         with pytest.raises(DatabaseDamagedError):
             storage.read_rows(Table.ACCEPTOR, 1)
     with pytest.raises(DatabaseDamagedError):
-        open_storage(tmp_path, OWNER)
-
-
-@run_async
-async def test_damaged_file_is_detected_or_harmless(tmp_path):
-    await store_rows(tmp_path)
-    path, generator = tmp_path / DATABASE_NAME, random.Random(0)
-    image = path.read_bytes()
-    variants = [image[:size] for size in (0, 50, 4_096, len(image) - 4_096)]
-    for offset in [*range(120), *range(3_850, 4_120, 3), *generator.sample(range(len(image)), 150)]:
-        damaged_byte = image[offset] ^ 1 << generator.randrange(8)
-        variants.append(image[:offset] + bytes([damaged_byte]) + image[offset + 1 :])
-    for variant in variants:
-        for file in tmp_path.iterdir():
-            file.unlink()
-        path.write_bytes(variant)
-        with contextlib.suppress(DatabaseDamagedError), open_database(tmp_path) as storage:
-            assert {key: storage.read_row(key) for key in ROWS} == ROWS
-            await write_batch(storage, WriteBatch({Key(Table.VOTE, 1): b""}, {}))
-
-
-@run_async
-async def test_quarantine_keeps_every_damaged_file(tmp_path):
-    for number in (1, 2):
-        (tmp_path / DATABASE_NAME).write_bytes(b"damage %d" % number)
-        quarantine_database(tmp_path, "test")
-        with open_database(tmp_path) as storage:
-            assert storage.read_row(Key(Table.IDENTITY, 0)) is None
-    assert (tmp_path / "damaged-1" / DATABASE_NAME).read_bytes() == b"damage 1"
-    assert (tmp_path / "damaged-2" / DATABASE_NAME).read_bytes() == b"damage 2"
+        Storage(tmp_path / DATABASE_NAME, OWNER, 0)
 
 
 @run_async
@@ -182,7 +142,10 @@ async def test_log_of_a_deleted_database_is_not_applied(tmp_path):
 
 
 def test_newer_format_version_is_refused_by_name(tmp_path, monkeypatch):
-    monkeypatch.setattr(database, "DATABASE_FORMAT_VERSION", 99)
+    with monkeypatch.context() as patch:
+        patch.setattr(database, "DATABASE_FORMAT_VERSION", 99)
+        image = database.build_database_image(OWNER, WriteBatch({}, {}))
+    (tmp_path / DATABASE_NAME).write_bytes(image)
     with pytest.raises(OperatorError, match="format version 99"):
         open_storage(tmp_path, OWNER)
 
@@ -192,3 +155,19 @@ async def test_database_of_another_peer_is_refused(tmp_path):
     await store_rows(tmp_path)
     with pytest.raises(OperatorError, match=r"belongs to peer 3 .* expected peer 4"):
         open_storage(tmp_path, OWNER._replace(peer=4))
+
+
+@run_async
+async def test_format_version_rises_with_the_first_commit(tmp_path):
+    stored_path = Path(__file__).parents[1] / "formats/version_1/peer"
+    owner = Owner(hashlib.sha256((stored_path / "genesis.msgpack").read_bytes()).digest(), 0)
+    state_path = shutil.copytree(stored_path / "state", tmp_path / "state")
+
+    def read_version():
+        ((header,),) = execute_statement(state_path, "SELECT value FROM entries WHERE kind = -1")
+        return msgspec.msgpack.decode(header)["format_version"]
+
+    with contextlib.closing(open_storage(state_path, owner)) as storage:
+        assert read_version() == 1
+        await write_batch(storage, WriteBatch(ROWS, {}))
+        assert read_version() == 2

@@ -17,6 +17,7 @@ def diagnose_round(
     quorum: int,
     is_write_stalled: bool,
     is_diverged: bool,
+    is_registered: bool,
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.progress_report
@@ -27,8 +28,10 @@ def diagnose_round(
         reason = "this peer is waiting for its disk, and does not answer other peers"
     elif is_diverged:
         cause, reason = "diverged", DIVERGENCE_REASON
-    elif attempt is None:
+    elif not is_registered:
         cause, reason = "not_registered", "this peer is not registered"
+    elif attempt is None:
+        cause, reason = "catching_up", "this peer is fetching labels that its disk has lost"
     elif heartbeats.is_isolated:
         cause, reason = "isolated", "this peer reaches no peer that accepts connections"
     elif reachable_count is not None and heartbeats.lacks_quorum:

@@ -185,6 +185,7 @@ class Peer:
         self._labels.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
+        self._attempt = self._attempt or self._start_attempt()
         if self._attempt is not None:
             self._attempt.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
@@ -338,7 +339,12 @@ class Peer:
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         quorum = self.registry.compute_quorum(self._identity.settings)
         return diagnose_round(
-            self._attempt, self._heartbeats, quorum, self._is_write_stalled, self.is_diverged
+            self._attempt,
+            self._heartbeats,
+            quorum,
+            self._is_write_stalled,
+            self.is_diverged,
+            is_registered=self._identity.index in self.registry.members,
         )
 
     # Messages
@@ -426,8 +432,11 @@ class Peer:
                 self._dispatch_stored_message(sender, message)
 
     def _start_attempt(self) -> Attempt | None:
-        """Return None for a peer that has not joined yet, or has been removed."""
+        """Return None for a peer that is not registered, or whose disk has lost the last labels."""
         height = self._history.height
+        if self._labels.fetch_codec(self._history.epoch.round_number) is None:
+            self._clock.schedule_tick()
+            return None
         if (cell := self._history.epoch.layout.get_cell(self._identity.index)) is None:
             self._disk.request_sync()
             return None

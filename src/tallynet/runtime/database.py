@@ -4,16 +4,20 @@ import contextlib
 import sqlite3
 import struct
 import zlib
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Struct
 
+from tallynet.errors import OperatorError
 from tallynet.protocol.interface import WriteBatch
 
 DATABASE_NAME = "peer.sqlite"
-DATABASE_FORMAT_VERSION = 1
+# A database of an earlier format is read as it is. Every commit writes the header, so the version
+# rises in the same transaction as the first row that an earlier release could misread.
+DATABASE_FORMAT_VERSION = 2
 # The header is a row, not `PRAGMA user_version`, so that the checksum distinguishes a damaged
 # version number from a newer one. Every format version must keep this row readable.
 HEADER_KEY = (-1, 0, b"")
@@ -33,11 +37,32 @@ _UPSERT = """
 INSERT INTO entries VALUES (?, ?, ?, ?, ?)
 ON CONFLICT (kind, number, name) DO UPDATE SET checksum = excluded.checksum, value = excluded.value
 """
+SELECT_ALL = "SELECT kind, number, name, checksum, value FROM entries"
+SELECT_GROUP = f"{SELECT_ALL} WHERE kind = ? AND number = ?"
+SELECT_ROW = f"{SELECT_GROUP} AND name = ?"
+_PRAGMAS = (
+    "synchronous = FULL",  # fsync the WAL in every commit
+    "fullfsync = ON",  # on macOS, fsync alone does not flush the drive's cache
+    "cache_size = -256",  # KiB
+    "journal_size_limit = 4194304",  # shrink the WAL again after a large transaction
+    "cell_size_check = ON",  # detect a damaged page before modifying it
+    "secure_delete = FAST",  # some builds default to ON, which rewrites every freed page
+    "temp_store = MEMORY",  # write nothing outside state/
+)
+# SQLITE_ERROR means that the schema is not ours, because every statement is a constant.
+_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_FILE_VERSION_OFFSET = 18
 _KEY_PREFIX = struct.Struct("<qqQ")
+
+RowKey = tuple[int, int, bytes]
 
 
 class DatabaseDamagedError(Exception):
-    """The database does not hold what was committed to it."""
+    """A read did not return what was committed. SQLite reports an `EIO` in this way too."""
+
+
+class StorageUnavailableError(OperatorError):
+    """The file system refused an operation. The stored data is intact, and a retry may succeed."""
 
 
 class Owner(NamedTuple):
@@ -49,29 +74,106 @@ class Header(Struct, frozen=True):
     format_version: int
     owner: Owner
     row_count: int  # without the header row; it reveals a row that has disappeared
+    commit_count: int = 0  # format 1 has none
+
+
+def decode_header(path: Path, content: bytes, owner: Owner) -> Header:
+    """Raise `OperatorError` for the header of a later release, another peer or another network."""
+    fields = msgspec.msgpack.decode(content)
+    if (version := fields["format_version"]) > DATABASE_FORMAT_VERSION:
+        raise OperatorError(
+            f"{path} has format version {version}; "
+            f"this release of tallynet reads up to {DATABASE_FORMAT_VERSION}"
+        )
+    header = msgspec.convert(fields, Header)
+    if header.owner != owner:
+        raise OperatorError(
+            f"{path} belongs to {_describe_owner(header.owner)}; expected {_describe_owner(owner)}"
+        )
+    return header
+
+
+def verify_file_version(path: Path) -> None:
+    """SQLite opens a file with an unknown version read-only, so every commit would fail.
+
+    Call it only while this process has no connection: closing a file releases its POSIX locks.
+    """
+    with path.open("rb") as file:
+        if file.read(_FILE_VERSION_OFFSET + 1)[_FILE_VERSION_OFFSET:] > b"\x02":
+            raise DatabaseDamagedError("the version in the SQLite file header is invalid")
+
+
+def connect_database(path: Path, *, is_writable: bool) -> sqlite3.Connection:
+    """A read-only connection leaves the WAL as it is, even the frames that SQLite ignores."""
+    # With psow=0, SQLite repeats the last frame of each commit up to a sector boundary. A torn
+    # write at the end of the WAL then cannot damage a commit that was fsynced.
+    uri = f"{path.absolute().as_uri()}?psow=0&mode={'rw' if is_writable else 'ro'}"
+    connection = sqlite3.connect(uri, uri=True, check_same_thread=False)
+    connection.text_factory = bytes
+    try:
+        for pragma in _PRAGMAS:
+            connection.execute(f"PRAGMA {pragma}").fetchall()
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+@contextlib.contextmanager
+def translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageUnavailableError(f"{error.filename or path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:  # SQLite's message quotes a damaged schema
+        raise DatabaseDamagedError("the schema is not valid UTF-8") from error
+    except sqlite3.DatabaseError as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
+            raise DatabaseDamagedError(str(error)) from error
+        if isinstance(error, sqlite3.OperationalError):
+            raise StorageUnavailableError(f"{path}: {error}") from error
+        raise
 
 
 def compute_checksum(kind: int, number: int, name: bytes, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(_KEY_PREFIX.pack(kind, number, len(name)) + name))
 
 
-def verify_row(kind: object, number: object, name: object, checksum: object, value: object) -> None:
-    """Raise `DatabaseDamagedError` unless the row matches its checksum."""
+def is_row_intact(row: tuple[Any, ...]) -> bool:
+    kind, number, name, checksum, value = row
     # SQLite stores a type with each value, so damage can change the type.
-    if not (
+    return (
         isinstance(kind, int)
         and isinstance(number, int)
         and isinstance(name, bytes)
         and isinstance(value, bytes)
         and checksum == compute_checksum(kind, number, name, value)
-    ):
+    )
+
+
+def verify_row(row: tuple[Any, ...]) -> None:
+    if not is_row_intact(row):
         raise DatabaseDamagedError("a row does not match its checksum")
+
+
+def create_table(connection: sqlite3.Connection) -> None:
+    connection.execute(_SCHEMA)
+
+
+def write_rows(cursor: sqlite3.Cursor, rows: Iterable[tuple[RowKey, bytes]]) -> None:
+    cursor.executemany(
+        _UPSERT,
+        (
+            (int(kind), number, name, compute_checksum(kind, number, name, value), value)
+            for (kind, number, name), value in rows
+        ),
+    )
 
 
 def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> None:
     """Apply `batch` and store `header` in one transaction."""
     with cursor.connection:
-        cursor.executemany(_UPSERT, _build_rows(batch, header))
+        write_rows(cursor, [(HEADER_KEY, msgspec.msgpack.encode(header)), *batch.rows.items()])
         for table, limit in batch.truncations.items():
             cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))
 
@@ -79,16 +181,14 @@ def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> N
 def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:
     """Return the bytes of a database file that holds the rows of `batch`."""
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
-        connection.execute(_SCHEMA)
+        create_table(connection)
         header = Header(DATABASE_FORMAT_VERSION, owner, len(batch.rows))
         commit_batch(connection.cursor(), batch, header)
         image = connection.serialize()
-    # File format versions 2, 2 at offset 18 select WAL mode. An in-memory database cannot enter
+    # File format versions 2, 2 select WAL mode. An in-memory database cannot enter
     # that mode, and switching at the first start would cost several fsyncs.
-    return image[:18] + b"\x02\x02" + image[20:]
+    return image[:_FILE_VERSION_OFFSET] + b"\x02\x02" + image[_FILE_VERSION_OFFSET + 2 :]
 
 
-def _build_rows(batch: WriteBatch, header: Header) -> Iterator[tuple[int, int, bytes, int, bytes]]:
-    header_row = (HEADER_KEY, msgspec.msgpack.encode(header))
-    for (table, number, name), value in (header_row, *batch.rows.items()):
-        yield int(table), number, name, compute_checksum(table, number, name, value), value
+def _describe_owner(owner: Owner) -> str:
+    return f"peer {owner.peer} of network {owner.genesis_digest.hex()[:16]}"

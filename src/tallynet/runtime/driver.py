@@ -20,11 +20,12 @@ from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.contacts import ping_contacts
+from tallynet.runtime.database import StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.handshake import Authenticator, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
-from tallynet.runtime.storage import Storage, StorageUnavailableError
+from tallynet.runtime.storage import Storage
 from tallynet.runtime.tasks import start_background_task
 from tallynet.runtime.transport import Transport
 

@@ -1,8 +1,9 @@
-"""The life cycle of a peer: start, stop, and restart with an empty database after damage."""
+"""The life cycle of a peer: start, stop, and restart after a fault of its storage."""
 
 import asyncio
 import contextlib
 import gc
+import os
 import resource
 import signal
 from collections.abc import Callable
@@ -13,11 +14,12 @@ import uvloop
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.application import serve_api
-from tallynet.runtime.database import DatabaseDamagedError, Owner
+from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
-from tallynet.runtime.driver import Driver
-from tallynet.runtime.logs import configure_logging, log_exception, log_info
-from tallynet.runtime.storage import open_storage, quarantine_database
+from tallynet.runtime.driver import WRITE_RETRY_SECONDS, Driver
+from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
+from tallynet.runtime.state_directory import open_storage
+from tallynet.runtime.storage import Storage
 
 FILE_DESCRIPTOR_COUNT = 8_192
 
@@ -53,33 +55,50 @@ async def serve_until_cancelled(
 
     `report_start` is called whenever the API has begun to listen. No state of the process changes.
     """
+    owner = Owner(directory.genesis_digest, directory.config.member.index)
+    locked_state = directory.path.stat()
+    storage = open_storage(directory.state_path, owner)
     while True:
         try:
-            await _serve_database(directory, report_start)
-        except DatabaseDamagedError as error:
-            # The next `Peer` has a new seed and no rows, like a process that has lost its disk.
-            quarantine_database(directory.state_path, str(error))
+            with contextlib.closing(storage):
+                return await _serve_storage(directory, storage, report_start)
+        except (DatabaseDamagedError, StorageUnavailableError) as error:
+            # The next `Peer` has a new seed and only what the disk holds, like a new process.
+            log_warning("storage_unavailable", reason=str(error))
+        storage = await _reopen_storage(directory, locked_state, owner, storage.commit_count)
 
 
-async def _serve_database(directory: PeerDirectory, report_start: Callable[[], None]) -> None:
+async def _reopen_storage(
+    directory: PeerDirectory, locked_state: os.stat_result, owner: Owner, commit_count: int
+) -> Storage:
+    while True:
+        await asyncio.sleep(WRITE_RETRY_SECONDS)
+        if not (directory.path.exists() and os.path.samestat(directory.path.stat(), locked_state)):
+            raise OperatorError(f"{directory.path} was deleted, moved or replaced")
+        try:
+            return open_storage(directory.state_path, owner, commit_count)
+        except StorageUnavailableError as error:
+            log_warning("storage_unavailable", reason=str(error))
+
+
+async def _serve_storage(
+    directory: PeerDirectory, storage: Storage, report_start: Callable[[], None]
+) -> None:
     """Run one `Peer` until it fails or this task is cancelled."""
-    config = directory.config
-    owner = Owner(directory.genesis_digest, config.member.index)
-    with contextlib.closing(open_storage(directory.state_path, owner)) as storage:
-        driver = Driver(directory, storage)
+    config, driver = directory.config, Driver(directory, storage)
 
-        def handle_loop_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-            driver.stop(context.get("exception") or RuntimeError(context["message"]))
+    def handle_loop_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        driver.stop(context.get("exception") or RuntimeError(context["message"]))
 
-        asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
-        async with contextlib.AsyncExitStack() as resources:
-            await resources.enter_async_context(serve_api(driver))
-            resources.callback(driver.stop)
-            await driver.start()
-            log_info("started", port=config.member.port, api_port=config.api_port)
-            report_start()
-            if error := await asyncio.shield(driver.stopped):
-                raise error
+    asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
+    async with contextlib.AsyncExitStack() as resources:
+        await resources.enter_async_context(serve_api(driver))
+        resources.callback(driver.stop)
+        await driver.start()
+        log_info("started", port=config.member.port, api_port=config.api_port)
+        report_start()
+        if error := await asyncio.shield(driver.stopped):
+            raise error
 
 
 def _raise_file_descriptor_limit() -> None:

@@ -38,7 +38,7 @@ class LabelStore:
         self.get_codec = lru_cache(maxsize=2)(self._build_codec)
 
     def has_labels(self, round_number: int) -> bool:
-        return round_number in self._vectors or self._read_row(round_number) is not None
+        return self._find_missing_row(round_number) is None
 
     def find_missing_round(self) -> int | None:
         """Return the first final round whose labels are not here."""
@@ -51,7 +51,8 @@ class LabelStore:
     def read_labels(self, round_number: int) -> Vector | None:
         vector = self._vectors.pop(round_number, None)
         if vector is None:
-            if (encoded := self._read_row(round_number)) is None:
+            encoded = self._read_row(round_number)
+            if encoded is None or not self.has_labels(round_number):
                 return None
             vector = self._decode_labels(round_number, encoded)
         self._cache_vector(round_number, vector)
@@ -59,9 +60,10 @@ class LabelStore:
 
     def fetch_labels(self, round_number: int) -> Vector | None:
         """Return the labels of a final round, or start fetching them and return None."""
-        if (vector := self.read_labels(round_number)) is None:
-            self._fetches.demand_value(round_number, lambda: self._create_fetch(round_number))
-        return vector
+        if (missing_round := self._find_missing_row(round_number)) is None:
+            return self.read_labels(round_number)
+        self._fetches.demand_value(missing_round, lambda: self._create_fetch(missing_round))
+        return None
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
         if round_number > 1 and self.fetch_labels(round_number - 1) is None:
@@ -93,7 +95,8 @@ class LabelStore:
         encoded = self._read_row(round_number)
         if encoded is None or not encoded.is_delta or has_previous:
             return encoded
-        return self._encode_keyframe(self._decode_labels(round_number, encoded))
+        vector = self.read_labels(round_number)
+        return None if vector is None else self._encode_keyframe(vector)
 
     def handle_request(self, sender: int, request: LabelsRequest) -> None:
         encoded = self.export_labels(request.round_number, request.has_previous)
@@ -127,6 +130,21 @@ class LabelStore:
                 self._history.height, round_number, self.has_labels(round_number - 1)
             ),
         )
+
+    def _find_missing_row(self, round_number: int) -> int | None:
+        """Return the last round whose row is absent, and is needed to decode `round_number`.
+
+        The base of a delta is absent only if damage to the disk has destroyed it.
+        """
+        while (
+            round_number not in self._vectors and not 0 < round_number < self._first_unchecked_round
+        ):
+            if (encoded := self._read_row(round_number)) is None:
+                return round_number
+            if not encoded.is_delta or round_number == 1:
+                break
+            round_number -= 1
+        return None
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:
         row = self._disk.read_row(Key(Table.LABELS, round_number))

@@ -1,9 +1,9 @@
 """The peer's view of its disk: writes are visible at once, and durable after a group commit."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from tallynet.protocol.interface import Key, StorageReader, Table, WriteBatch
-from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.records.serialization import decode_value, encode_value
 
 # Its value is the last height for which the peer is wiped: 0 if it never lost its disk.
 WIPED_HEIGHT_KEY = Key(Table.IDENTITY, 0)
@@ -12,6 +12,23 @@ WIPED_HEIGHT_KEY = Key(Table.IDENTITY, 0)
 def build_initial_batch() -> WriteBatch:
     """Return the rows that tell a new peer's disk from a lost one."""
     return WriteBatch({WIPED_HEIGHT_KEY: encode_value(0)}, {})
+
+
+def raise_wiped_height(
+    row: bytes,
+    intact_keys: Collection[tuple[int, int, bytes]],
+    lost_keys: Collection[tuple[int, int, bytes]],
+) -> bytes:
+    """Return the `row` of `WIPED_HEIGHT_KEY` for a disk on which damage has destroyed `lost_keys`.
+
+    Without a decision, a peer resumes at that height, whose acceptor state it has deleted. Rows of
+    the other tables are fetched again or done without, and take no part in a quorum.
+    """
+    heights = [number for table, number, _ in lost_keys if table == Table.ACCEPTOR]
+    if any(table == Table.DECISION for table, _, _ in lost_keys):
+        keys = (*intact_keys, *lost_keys)
+        heights += [number for table, number, _ in keys if table == Table.DECISION]
+    return encode_value(max([decode_value(row, int), *heights]))
 
 
 class Disk:

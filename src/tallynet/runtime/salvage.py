@@ -1,0 +1,109 @@
+"""Copies the intact rows of a damaged database to a new one."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
+from tallynet.protocol.interface import WriteBatch
+from tallynet.runtime.database import (
+    DATABASE_FORMAT_VERSION,
+    HEADER_KEY,
+    SELECT_ALL,
+    SELECT_ROW,
+    DatabaseDamagedError,
+    Header,
+    Owner,
+    RowKey,
+    commit_batch,
+    connect_database,
+    create_table,
+    decode_header,
+    is_row_intact,
+    translate_errors,
+    write_rows,
+)
+
+# SQLite answers this from the index of the primary key, which is a second copy of every key.
+_SELECT_KEYS = "SELECT kind, number, name FROM entries ORDER BY kind, number, name"
+
+
+def salvage_database(
+    source: Path, destination: Path, owner: Owner, commit_count: int
+) -> int | None:
+    """Write and fsync the new `destination`. `source` should have had `commit_count` commits.
+
+    Return the number of lost rows. It is None if they are unknown, and the peer then counts as one
+    that has lost its disk, although it keeps the other rows.
+    """
+    with contextlib.ExitStack() as resources:
+        target = resources.enter_context(contextlib.closing(sqlite3.connect(destination)))
+        target.executescript("PRAGMA journal_mode = MEMORY; PRAGMA fullfsync = ON; BEGIN")
+        create_table(target)
+        reader = _IntactRowReader(source)
+        resources.callback(reader.close)
+        write_rows(target.cursor(), reader.iterate_rows())
+
+        def take_value(key: RowKey) -> bytes | None:
+            row = target.execute(SELECT_ROW, key).fetchone()
+            target.execute("DELETE FROM entries WHERE kind = ? AND number = ? AND name = ?", key)
+            return None if row is None else bytes(row[-1])
+
+        lost_keys, rows = None, {}
+        if content := take_value(HEADER_KEY):
+            header = decode_header(source, content, owner)
+            if header.commit_count >= commit_count:
+                lost_keys = reader.find_lost_keys(header.row_count + 1)
+            commit_count = max(commit_count, header.commit_count)
+        if (marker := take_value(WIPED_HEIGHT_KEY)) and lost_keys is not None:
+            rows[WIPED_HEIGHT_KEY] = raise_wiped_height(marker, reader.intact_keys, lost_keys)
+        row_count = target.execute("SELECT count(*) FROM entries").fetchone()[0] + len(rows)
+        header = Header(DATABASE_FORMAT_VERSION, owner, row_count, commit_count)
+        commit_batch(target.cursor(), WriteBatch(rows, {}), header)
+        target.execute("PRAGMA journal_mode = WAL")
+    return None if lost_keys is None else len(lost_keys)
+
+
+class _IntactRowReader:
+    """Reads the table, then through the index the rows that follow a damaged page of the table."""
+
+    def __init__(self, path: Path) -> None:
+        self.intact_keys: set[RowKey] = set()
+        self._path = path
+        self._indexed_keys: set[RowKey] = set()
+        self._connection: sqlite3.Connection | None = None
+        with contextlib.suppress(DatabaseDamagedError), translate_errors(path):
+            self._connection = connect_database(path, is_writable=False)
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+
+    def iterate_rows(self) -> Iterator[tuple[RowKey, bytes]]:
+        yield from self._select_intact_rows(SELECT_ALL)
+        self._indexed_keys = set(self._select_rows(_SELECT_KEYS))
+        for key in self._indexed_keys - self.intact_keys:
+            yield from self._select_intact_rows(SELECT_ROW, key)
+
+    def find_lost_keys(self, key_count: int) -> set[RowKey] | None:
+        """Return None unless the table or its index has all `key_count` keys."""
+        if len(self.intact_keys) == key_count:
+            return set()
+        keys = {key for key in self._indexed_keys if tuple(map(type, key)) == (int, int, bytes)}
+        is_index_intact = len(keys) == key_count and self.intact_keys <= keys
+        return keys - self.intact_keys if is_index_intact else None
+
+    def _select_intact_rows(
+        self, query: str, parameters: tuple[Any, ...] = ()
+    ) -> Iterator[tuple[RowKey, bytes]]:
+        for row in filter(is_row_intact, self._select_rows(query, parameters)):
+            self.intact_keys.add(row[:3])
+            yield row[:3], row[-1]
+
+    def _select_rows(self, query: str, parameters: tuple[Any, ...] = ()) -> Iterator[Any]:
+        """Yield the rows before the first damage."""
+        if self._connection is not None:
+            with contextlib.suppress(DatabaseDamagedError), translate_errors(self._path):
+                yield from self._connection.execute(query, parameters)
