@@ -1,10 +1,12 @@
 """`tallynet cluster init` and `tallynet cluster export`."""
 
 import json
+import os
+import shutil
 
 import pytest
 
-from tallynet.cluster import creation
+from tallynet.cluster import creation, space
 from tallynet.cluster.manifest import load_cluster
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.directory import load_peer_directory
@@ -83,14 +85,14 @@ def test_existing_cluster_is_not_overwritten(tmp_path):
 
 @pytest.mark.parametrize("error", [OSError(28, "No space left on device"), KeyboardInterrupt()])
 def test_failure_while_writing_leaves_nothing(tmp_path, monkeypatch, error):
-    create_peer_directory = creation.create_peer_directory
+    write_peer_files = creation.write_peer_files
 
     def fail_at_peer_20(path, *arguments):
-        create_peer_directory(path, *arguments)
+        write_peer_files(path, *arguments)
         if path.name == "0020":
             raise error
 
-    monkeypatch.setattr(creation, "create_peer_directory", fail_at_peer_20)
+    monkeypatch.setattr(creation, "write_peer_files", fail_at_peer_20)
     assert str(error) in run_command("cluster", "init", tmp_path / "c", "--peers", 40, exit_code=1)
     assert list(tmp_path.iterdir()) == []
 
@@ -128,6 +130,45 @@ def test_invalid_roster_leaves_nothing(tmp_path, roster_path, text, expected_mes
     output = run_command("cluster", "init", tmp_path / "c", "--roster", roster_path, exit_code=1)
     assert expected_message in output
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("free_blocks", "free_inodes", "expected_message"),
+    [(100, 10**6, "too little disk space"), (10**6, 100, "too few inodes")],
+)
+def test_small_disk_is_refused(tmp_path, monkeypatch, free_blocks, free_inodes, expected_message):
+    run_command("cluster", "init", tmp_path / "all", "--peers", 50)
+    counts = (4096, 4096, 10**6, 0, free_blocks, 10**6, 0, free_inodes, 0, 255)
+    monkeypatch.setattr(os, "statvfs", lambda _: os.statvfs_result(counts))
+    for arguments in (("init", "--peers", 50), ("export", tmp_path / "all")):
+        assert expected_message in run_command("cluster", *arguments, tmp_path / "new", exit_code=1)
+    assert os.listdir(tmp_path) == ["all"]
+
+
+def test_large_genesis_is_linked_and_a_peer_can_still_be_copied_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(space, "MINIMUM_SHARED_BYTES", 1)
+    monkeypatch.setattr(space, "MAX_LINK_COUNT", 20)
+    run_command("cluster", "init", tmp_path / "all", "--peers", 50)
+    run_command("cluster", "export", tmp_path / "all", tmp_path / "copy")
+    for name in ("all", "copy"):
+        statuses = [path.stat() for path in (tmp_path / name).glob("peers/*/genesis.msgpack")]
+        assert len({status.st_ino for status in statuses}) == 3
+        assert not any(status.st_mode & 0o222 for status in statuses)
+    shutil.copytree(tmp_path / "copy/peers/0049", tmp_path / "alone")
+    for name in ("all", "copy"):
+        shutil.rmtree(tmp_path / name)
+    assert len(load_peer_directory(tmp_path / "alone").genesis.members) == 50
+
+
+def test_export_syncs_every_file(tmp_path, monkeypatch):
+    run_command("cluster", "init", tmp_path / "all", "--peers", 2)
+    synced_inodes = set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_inodes.add(os.stat(descriptor).st_ino)
+    )
+    run_command("cluster", "export", tmp_path / "all", tmp_path / "copy")
+    paths = [tmp_path, tmp_path / "copy", *(tmp_path / "copy").rglob("*")]
+    assert {path.stat().st_ino for path in paths} <= synced_inodes
 
 
 def test_export_has_only_the_peers_of_one_host(tmp_path, roster_path):

@@ -2,7 +2,6 @@
 
 import secrets
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tallynet.cluster.ledger import Ledger, write_ledger
@@ -16,12 +15,11 @@ from tallynet.cluster.manifest import (
     write_manifest,
 )
 from tallynet.cluster.roster import RosterEntry, validate_reachability
+from tallynet.cluster.space import GenesisWriter, require_space
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, create_peer_directory
+from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
 from tallynet.runtime.files import stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
-
-WRITER_THREAD_COUNT = 16  # the time is spent in fsync
 
 
 def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
@@ -51,16 +49,18 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
             build_member(index, keys[index].public_key, entry) for index, entry in enumerate(roster)
         )
         genesis = Genesis(settings, operator_key.public_key, members)
-
-        def create_peer(index: int) -> PeerEntry:
-            config = build_peer_config(members[index], roster[index].api_port)
-            name = f"{PEERS_NAME}/{index:04}"
-            create_peer_directory(staging_path / name, config, keys[index].private_key, genesis)
-            return build_peer_entry(config, name)
-
+        genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()
-        with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-            write_manifest(staging_path, executor.map(create_peer, range(len(roster))))
+        peers: list[PeerEntry] = []
+        for member, entry, key in zip(members, roster, keys, strict=True):
+            config = build_peer_config(member, entry.api_port)
+            peers.append(build_peer_entry(config, f"{PEERS_NAME}/{member.index:04}"))
+            path = staging_path / peers[-1].directory
+            write_peer_files(path, config, key.private_key, genesis_digest)
+            genesis_writer.write_copy(path / GENESIS_NAME)
+            if len(peers) == 1:
+                require_space(path, len(roster) - 1, directory)
+        write_manifest(staging_path, peers)
         write_ledger(staging_path, Ledger())
         write_new_file(staging_path / OPERATOR_KEY_NAME, operator_key.private_key)
         write_new_file(staging_path / GENESIS_NAME, genesis.encoded, mode=0o644)

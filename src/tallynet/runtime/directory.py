@@ -16,7 +16,13 @@ from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.records.signatures import verify_change
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
 from tallynet.runtime.documents import encode_document, parse_file, read_document
-from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
+from tallynet.runtime.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PUBLIC_FILE_MODE,
+    create_file,
+    sync_directory,
+    sync_tree,
+)
 from tallynet.runtime.keys import derive_peer_public_key
 
 CONFIG_FORMAT_VERSION = 1
@@ -27,7 +33,7 @@ CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
 
 
-class PeerConfig(Struct, frozen=True, kw_only=True):
+class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = CONFIG_FORMAT_VERSION
     member: Member
     api_port: Annotated[int, Meta(ge=1, le=65_535)]
@@ -59,20 +65,24 @@ class PeerDirectory:
 def create_peer_directory(
     path: Path, config: PeerConfig, private_key: bytes, genesis: Genesis
 ) -> None:
-    """Write the directory of a peer that has never run, and fsync it. `path` must not exist.
+    """Write the directory of a peer that has never run, and fsync it. `path` must not exist."""
+    write_peer_files(path, config, private_key, genesis.compute_digest())
+    create_file(path / GENESIS_NAME, genesis.encoded, PUBLIC_FILE_MODE)
+    sync_tree(path)
+    sync_directory(path.parent)
 
-    Much of the time is spent in fsync, so calls for many peers gain from a thread pool.
-    """
+
+def write_peer_files(
+    path: Path, config: PeerConfig, private_key: bytes, genesis_digest: bytes
+) -> None:
+    """Write all that `create_peer_directory` does except the genesis, without any fsync."""
     state_path = path / STATE_NAME
     path.mkdir()
     state_path.mkdir(PRIVATE_DIRECTORY_MODE)
-    owner = Owner(genesis.compute_digest(), config.member.index)
-    write_new_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
-    write_new_file(path / KEY_NAME, private_key)
-    write_new_file(path / GENESIS_NAME, genesis.encoded, mode=0o644)
-    write_new_file(path / CONFIG_NAME, encode_document(config))
-    for directory in (state_path, path, path.parent):
-        sync_directory(directory)
+    owner = Owner(genesis_digest, config.member.index)
+    create_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
+    create_file(path / KEY_NAME, private_key)
+    create_file(path / CONFIG_NAME, encode_document(config))
 
 
 def load_peer_config(path: Path) -> PeerConfig:

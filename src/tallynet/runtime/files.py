@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import glob
+import itertools
 import os
 import shutil
 import sys
@@ -17,14 +18,19 @@ PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 PUBLIC_FILE_MODE = 0o644
 _STAGING_SUFFIX = ".partial"
+_MAX_FSYNC_COUNT = 256
+
+
+def create_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
+    """Create `path`, which must not exist. It is not durable until it is synced."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+        file.write(content)
 
 
 def write_new_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
     """Create `path`, which must not exist, and fsync it. The caller syncs its directory."""
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-        file.write(content)
-        file.flush()
-        _sync_descriptor(file.fileno())
+    create_file(path, content, mode)
+    _sync_path(path)
 
 
 def replace_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
@@ -43,8 +49,8 @@ def replace_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> N
 def stage_directory(path: Path) -> Iterator[Path]:
     """Yield a private directory whose content `path` gets if the block raises no exception.
 
-    `path` must be absent or an empty directory. One that exists may be a mount point, as in a
-    container, which no rename can replace, so the content is staged inside it.
+    The content is durable by then. `path` must be absent or an empty directory. One that exists may
+    be a mount point, as in a container, which no rename can replace, so it is staged inside.
     """
     path = path.resolve()
     if path.exists():
@@ -54,7 +60,7 @@ def stage_directory(path: Path) -> Iterator[Path]:
     parent.mkdir(parents=True, exist_ok=True)
     with _create_staging_directory(parent, path) as staging_path:
         yield staging_path
-        sync_directory(staging_path)
+        sync_tree(staging_path)
         with defer_interruption():
             if parent == path:
                 _require_empty(path, staging_path.name)
@@ -105,25 +111,48 @@ def _format_staging_prefix(target: Path) -> str:
 
 @contextlib.contextmanager
 def _lock_directory(path: Path, operation: int) -> Iterator[None]:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
+    with _open_descriptor(path, os.O_DIRECTORY) as descriptor:
         fcntl.flock(descriptor, operation)
         yield
-    finally:
-        os.close(descriptor)
 
 
 def sync_directory(path: Path) -> None:
     """Make the creation, renaming and deletion of the entries of `path` durable."""
-    descriptor = os.open(path, os.O_RDONLY)
+    _sync_path(path)
+
+
+def sync_tree(path: Path) -> None:
+    """Make the directory `path` and everything in it durable."""
+    paths = itertools.chain([path], path.rglob("*"))
+    first_paths = list(itertools.islice(paths, _MAX_FSYNC_COUNT))
+    if len(first_paths) == _MAX_FSYNC_COUNT and sys.platform == "linux":
+        _sync_file_system(path)
+        return
+    for entry in itertools.chain(first_paths, paths):
+        _sync_path(entry)
+
+
+def _sync_file_system(path: Path) -> None:
+    """One commit for all files. `os.sync` would wait for other file systems, and hide errors."""
+    import ctypes  # a peer does not need it
+
+    with _open_descriptor(path) as descriptor:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
+
+
+def _sync_path(path: Path) -> None:
+    with _open_descriptor(path) as descriptor:
+        if sys.platform == "darwin":  # there, fsync does not flush the drive's cache
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+        else:
+            os.fsync(descriptor)
+
+
+@contextlib.contextmanager
+def _open_descriptor(path: Path, flags: int = 0) -> Iterator[int]:
+    descriptor = os.open(path, os.O_RDONLY | flags)
     try:
-        _sync_descriptor(descriptor)
+        yield descriptor
     finally:
         os.close(descriptor)
-
-
-def _sync_descriptor(descriptor: int) -> None:
-    if sys.platform == "darwin":  # there, fsync does not flush the drive's cache
-        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
-    else:
-        os.fsync(descriptor)
