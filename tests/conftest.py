@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from tallynet.cluster.launcher import start_cluster
+from tests.browser import open_page
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_test_cluster, reserve_ports
 from tests.runtime.support import PORT_RESERVATIONS
 from tests.shell import open_shell
@@ -15,6 +16,13 @@ from tests.shell import open_shell
 def release_test_ports():
     with PORT_RESERVATIONS:
         yield
+
+
+@pytest.fixture
+def page():
+    """A page in Chromium. A script error or a refused resource fails the test."""
+    with open_page() as page:
+        yield page
 
 
 @pytest.fixture

@@ -10,6 +10,7 @@ import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.main import main
+from tests.browser import check_page_width
 
 TIMEOUT_SECONDS = 240
 
@@ -60,7 +61,7 @@ def wait_for_children(process, child_count):
     raise AssertionError(f"the demo did not start {child_count} processes")
 
 
-def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, tmp_path):
+def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, tmp_path, page):
     report = read_report(start_demo("--peers 5 --rounds 2 --seed 5"), tmp_path)
     assert report["peer_count"] == 5
     assert [(r["round"], r["participant_count"]) for r in report["rounds"]] == [(1, 5), (2, 5)]
@@ -69,10 +70,16 @@ def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, 
     assert accuracy["voting"]["global"] > 2 * accuracy["local_only"]["global"]
     assert accuracy["voting"]["own"] > accuracy["local_only"]["own"]
     assert all(peer["sent_bytes"] > 1000 for peer in report["traffic"])
-    page = (tmp_path / "tallynet-demo/report.html").read_text()
-    assert report["rounds"][1]["labels_digest"] in page
-    assert page.count("<img") == 6
-    assert set(re.findall(r'(?:src|href)="(.{5})', page)) == {"data:"}
+    content = (page_path := tmp_path / "tallynet-demo/report.html").read_text()
+    assert report["rounds"][1]["labels_digest"] in content
+    assert set(re.findall(r'(?:src|href)="(.{5})', content)) == {"data:"}
+
+    page.set_viewport_size({"width": 320, "height": 600})
+    page.goto(page_path.as_uri())
+    before, after = (accuracy[method]["global"] for method in ("local_only", "voting"))
+    assert f"rose from {before:.1%} to {after:.1%}" in page.locator("p").first.inner_text()
+    assert page.evaluate("[...document.images].map(image => image.naturalWidth > 0)") == [True] * 6
+    check_page_width(page)
 
 
 @pytest.mark.parametrize(("kill_round", "partition_round"), [(1, 2), (2, 1)])

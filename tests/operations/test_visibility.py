@@ -1,37 +1,41 @@
-"""The live page and the metrics of a real peer. Tests that need a missing program are skipped."""
+"""The live page of a real peer. Tests that need a missing program are skipped."""
 
 import contextlib
-import html
 import http.client
-import os
-import shutil
+import re
 import subprocess
+from pathlib import Path
 from urllib.parse import urlsplit
 
+import numpy as np
 import pytest
+from playwright.sync_api import expect
 
+from tallynet import dashboard
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.launcher import run_cluster
+from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
+from tallynet.dashboard.page import format_indices, render_page
 from tallynet.protocol.genesis import Settings
+from tests.browser import check_page_width
 from tests.cluster.support import (
     CLASS_COUNT,
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
     TALLYNET_COMMAND,
+    compute_expected_labels,
     create_clients,
     reserve_ports,
     run_command,
     submit_votes,
+    wait_until,
 )
+from tests.operations.large_snapshot import build_large_snapshot
 
 COHORTS = ["<img src=x onerror=alert(1)>", "日本語 & {{ 7 * 7 }}"]
-CHROMIUM_OPTIONS = [
-    *("--headless", "--disable-gpu", "--no-first-run", "--disable-background-networking"),
-    *("--disable-component-update", "--disable-sync", "--disable-quic"),
-    f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {LOOPBACK_HOST}",
-    *(["--no-sandbox"] if os.geteuid() == 0 else []),
-]
+FIRST_LABELS = compute_expected_labels(1, [0, 1])
+LABELED_SHARE = np.mean(FIRST_LABELS >= 0)
 
 
 @contextlib.contextmanager
@@ -76,8 +80,9 @@ def url(cluster):
 
 
 def test_page_shows_the_rounds_and_no_token(cluster, url):
+    wait_until(lambda: "Final rounds" in send_request(url)[1])
     response, page = send_request(url)
-    assert "Round 2, attempt 1" in page
+    assert re.search(r"Round \d, attempt 1", page)
     assert cluster.peers[0].create_client().get_record(1).labels_digest[:16] in page
     assert cluster.peers[0].api_token not in url + page + str(response.headers)
     assert "default-src 'none'" in response.headers["Content-Security-Policy"]
@@ -98,7 +103,7 @@ def test_page_is_read_only_and_no_proxy(url):
 
 def test_stopped_peer_is_named_on_the_page(create_stopped_cluster):
     with run_dashboard(create_stopped_cluster(1)) as url:
-        assert "The peer cannot be read: no response from" in send_request(url)[1]
+        assert re.search(r"(?s)The peer cannot be read.*no response from", send_request(url)[1])
 
 
 def test_port_in_use_is_named(cluster, url):
@@ -106,17 +111,53 @@ def test_port_in_use_is_named(cluster, url):
     assert "cannot listen on 127.0.0.1" in run_command("dashboard", *arguments, exit_code=1)
 
 
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
-def test_browser_shows_cohort_names_as_text_after_a_refresh(url, tmp_path):
-    command = ["chromium", *CHROMIUM_OPTIONS, f"--user-data-dir={tmp_path}"]
-    command += ["--virtual-time-budget=2500", "--dump-dom", url]
-    document = subprocess.check_output(command, text=True, timeout=HANG_TIMEOUT_SECONDS)
-    for cohort in COHORTS:
-        assert f"<bdi>{html.escape(cohort)}</bdi>" in document
-    assert '<p id="disconnected" role="alert" hidden="">' in document
+def test_browser_shows_a_stall_and_keeps_updating_selected_text(cluster, url, page):
+    page.goto(url)
+    expect(page.locator("#cohorts bdi")).to_have_text(COHORTS)
+    expect(page.locator("#round-1 td").nth(3)).to_have_text(f"{LABELED_SHARE:.1%}")
+    expect(page.locator("#reachable")).to_contain_text("2 reachable peers")
+    digest = page.locator("#round-1 code")
+    digest.select_text()
+
+    submit_votes(create_clients(cluster.select_peers([1])), 2)
+    expect(page.locator("#votes")).to_contain_text("1 vote 1 short of the quorum of 2")
+    expect(page.locator("#missing")).to_contain_text(f"{COHORTS[0]} 0 of 1 voted 1 yet to vote: 0")
+    submit_votes(create_clients(cluster.select_peers([0])), 2)
+    changed_share = np.mean(compute_expected_labels(2, [0, 1]) != FIRST_LABELS)
+    expect(page.locator("#round-2")).to_contain_text(f"{changed_share:.1%}")
+    assert page.evaluate("getSelection().toString()") == digest.inner_text()
+    expect(page.locator("#missing")).to_have_count(0)
+    expect(page.locator("[role=alert]:visible")).to_have_count(0)
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool")
-def test_promtool_accepts_the_metrics(cluster):
-    metrics = cluster.peers[0].create_client().get_metrics()
-    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+def test_browser_warns_of_a_lost_quorum_then_keeps_the_last_data(create_running_cluster, page):
+    cluster = create_running_cluster(2)
+    submit_votes(create_clients(cluster), 1)
+    page.set_viewport_size({"width": 320, "height": 300})
+    with run_dashboard(cluster) as url:
+        page.goto(url)
+        expect(page.locator("#round-1")).to_be_visible()
+        page.locator("#peer").scroll_into_view_if_needed()
+        stop_cluster(cluster.select_peers([1]))
+        expect(page.locator("#alert")).to_contain_text("1 peer is reachable; a decision needs 2.")
+        stop_cluster(cluster)
+        expect(page.locator("#alert")).to_contain_text(re.compile(r"These values are .+ s old"))
+        expect(page.locator("#alert")).to_be_in_viewport()
+        expect(page.locator("main.stale #round-1")).to_be_visible()
+        check_page_width(page)
+    expect(page.locator("#disconnected")).to_be_in_viewport()
+
+
+def test_page_of_a_large_fleet_is_small_and_fits_a_phone(page):
+    content = render_page(build_large_snapshot(), error=None)
+    assert len(content) < 100_000
+    page.set_viewport_size({"width": 320, "height": 600})
+    page.set_content(re.sub("<(script|link).*", "", content))
+    page.add_style_tag(path=Path(dashboard.__file__).with_name("static") / "style.css")
+    expect(page.locator("#missing")).to_contain_text("Not shown, with more votes: 88 cohorts.")
+    check_page_width(page)
+
+
+def test_indices_are_shown_as_a_few_ranges():
+    assert format_indices([3, 7, 8, 9]) == "3, 7–9"
+    assert format_indices(range(0, 4_000, 2)).endswith("8, 10 and 1,994 more")

@@ -11,9 +11,8 @@ import signal
 from collections.abc import Callable
 from pathlib import Path
 
-import jinja2
-
 from tallynet.client import Client, ClientError
+from tallynet.dashboard.page import render_page
 from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.runtime.api.connection import Handler
 from tallynet.runtime.api.exchange import Request, Response
@@ -47,17 +46,12 @@ async def _serve_until_signal(client: Client, port: int, report_url: Callable[[s
 
 
 def _create_handler(reader: SnapshotReader, secret: str) -> Handler:
-    template = jinja2.Environment(
-        loader=jinja2.PackageLoader("tallynet.dashboard"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-    ).get_template("page.html")
-
-    def render_page() -> str:
+    def build_page() -> str:
         try:
-            return template.render(snapshot=reader.read_snapshot())
+            reader.update_snapshot()
         except ClientError as error:
-            return template.render(snapshot=None, error=error)
+            return render_page(reader.last_snapshot, str(error))
+        return render_page(reader.last_snapshot, error=None)
 
     async def build_response(request: Request) -> Response:
         segment, separator, name = request.path.removeprefix("/").partition("/")
@@ -70,7 +64,7 @@ def _create_handler(reader: SnapshotReader, secret: str) -> Handler:
             return Response((Path(__file__).parent / name).read_bytes(), _STATIC_TYPES[name])
         if name:
             return Response(b"there is no such page", "text/plain", 404)
-        return Response((await asyncio.to_thread(render_page)).encode(), "text/html; charset=utf-8")
+        return Response((await asyncio.to_thread(build_page)).encode(), "text/html; charset=utf-8")
 
     async def handle_request(request: Request) -> Response:
         response = await build_response(request)

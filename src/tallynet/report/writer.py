@@ -1,12 +1,15 @@
 """Writes report.json and report.html."""
 
 from pathlib import Path
+from statistics import fmean, median
+from typing import NamedTuple
 
 import jinja2
 
 from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
 from tallynet.runtime.documents import encode_document
+from tallynet.wording import format_count, format_duration
 
 TEST_LABELS = {
     "global": "Global text",
@@ -14,6 +17,25 @@ TEST_LABELS = {
     "smallest": "Smallest language",
     "slang": "Own slang",
 }
+
+
+class Costs(NamedTuple):
+    """Of one round, for one phone."""
+
+    sent_bytes: float
+    received_bytes: float
+    median_seconds: float
+    max_seconds: float
+
+
+def compute_costs(report: Report) -> Costs:
+    durations = [seconds for summary in report.rounds for seconds in summary.seconds_to_labels]
+    return Costs(
+        fmean(traffic.sent_bytes for traffic in report.traffic),
+        fmean(traffic.received_bytes for traffic in report.traffic),
+        median(durations),
+        max(durations),
+    )
 
 
 def write_report(report: Report, output_directory: Path) -> Path:
@@ -24,8 +46,17 @@ def write_report(report: Report, output_directory: Path) -> Path:
         autoescape=True,
         undefined=jinja2.StrictUndefined,
     )
+    environment.filters |= {
+        "counted": format_count,
+        "duration": format_duration,
+        "percent": "{:.1%}".format,
+    }
     page = environment.get_template("report.html").render(
-        report=report, charts=render_charts(report), methods=METHOD_STYLES, tests=TEST_LABELS
+        report=report,
+        costs=compute_costs(report),
+        charts=render_charts(report),
+        methods=METHOD_STYLES,
+        tests=TEST_LABELS,
     )
     page_path = output_directory / "report.html"
     page_path.write_text(page, encoding="utf-8")
