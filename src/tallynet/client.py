@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tallynet.errors import OperatorError
-from tallynet.protocol.genesis import Genesis, Removal
+from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
@@ -105,6 +105,7 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "unavailable": UnavailableError,
     "expired": ExpiredError,
 }
+_MAX_VOTE_FILE_BYTES = 8 * MAXIMUM_PROBE_COUNT + 2**16  # int64 values and a header
 _INVALID_BODY_STATUSES = (400, 413, 422)
 
 
@@ -250,7 +251,14 @@ class Client:
 
 def convert_vote(vote: ArrayLike) -> Vector:
     """Return `vote` as int32 values. Refuse any value that the conversion would change."""
-    array = np.asarray(vote)
+    if isinstance(vote, np.ndarray) and np.any(getattr(vote, "mask", False)):
+        raise InvalidVoteError(f"vote has masked values; fill them, with {ABSTAIN} to abstain")
+    try:
+        array = np.asarray(vote)
+    except (TypeError, ValueError) as error:
+        raise InvalidVoteError(f"vote is not an array: {error}") from error
+    if array.size > MAXIMUM_PROBE_COUNT:
+        raise InvalidVoteError(f"vote has {array.size} values; the limit is {MAXIMUM_PROBE_COUNT}")
     if array.ndim != 1 or array.dtype.kind not in "iu":
         raise InvalidVoteError(
             f"vote has shape {array.shape} and type {array.dtype}; "
@@ -266,10 +274,17 @@ def convert_vote(vote: ArrayLike) -> Vector:
 
 def load_vote(path: Path) -> Vector:
     """Return the vote in a file that `numpy.save` wrote."""
+    with path.open("rb") as file:
+        content = io.BytesIO(file.read(_MAX_VOTE_FILE_BYTES + 1))
     try:
-        return convert_vote(np.lib.format.open_memmap(path, mode="r"))
-    except (ValueError, InvalidVoteError) as error:
+        if len(content.getbuffer()) > _MAX_VOTE_FILE_BYTES:
+            raise ValueError(f"it exceeds {_MAX_VOTE_FILE_BYTES} bytes")
+        vote = convert_vote(np.lib.format.read_array(content))
+        if content.read(1):
+            raise ValueError("more data follows the first array")
+    except Exception as error:  # NumPy raises many types for a damaged header
         raise InvalidVoteError(f"{path} is not a .npy file with a vote: {error}") from error
+    return vote
 
 
 def _parse_labels(content: bytes) -> Vector:

@@ -160,6 +160,12 @@ def test_large_genesis_is_linked_and_a_peer_can_still_be_copied_alone(tmp_path, 
     assert len(load_peer_directory(tmp_path / "alone").genesis.members) == 50
 
 
+def test_old_sqlite_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("sqlite3.sqlite_version_info", (3, 35, 5))
+    output = run_command("cluster", "init", tmp_path / "new", "--peers", 1, exit_code=1)
+    assert "SQLite 3.36 or later" in output
+
+
 def test_export_syncs_every_file(tmp_path, monkeypatch):
     run_command("cluster", "init", tmp_path / "all", "--peers", 2)
     synced_inodes = set()

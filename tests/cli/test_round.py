@@ -15,6 +15,8 @@ from tests.cluster.support import (
     run_command,
 )
 
+ONE_VALUE_FILE = b"\x93NUMPY\1\0\x32\0{'descr':'|i1','fortran_order':False,'shape':(1,)}\7"
+
 
 def test_vote_then_fetch_the_results(create_running_cluster, tmp_path):
     peer_directory = create_running_cluster(1).directory / "peers/0000"
@@ -62,6 +64,10 @@ def test_vote_for_another_task_is_refused(create_running_cluster, tmp_path):
         (np.array([[1, 2]]), "shape (1, 2)"),
         (np.array([None]), "is not a .npy file"),
         (np.array([1, 2**32 + 1]), "vote[1] is 4294967297"),
+        (np.zeros(1_000_001, np.int8), "vote has 1000001 values; the limit is 1000000"),
+        (np.zeros(9_000_000, np.int8), "it exceeds 8065536 bytes"),
+        (2 * ONE_VALUE_FILE, "more data follows the first array"),
+        (ONE_VALUE_FILE.replace(b"}", b" "), "is not a .npy file"),
     ],
 )
 def test_invalid_vote_file_is_named(create_stopped_cluster, tmp_path, content, expected_message):

@@ -63,6 +63,7 @@ def test_bridge_adds_averaged_probes_and_the_classes_of_its_values():
 
 def test_equal_value_limits_give_equal_digests():
     bridges = (Bridge(ARCHITECTURE, value_limit=limit) for limit in (2, 2.0))
+    bridges = (*bridges, Bridge(ARCHITECTURE, np.int64(1), value_limit=np.float32(2)))
     assert len({Task(np.arange(5), 2, 5, bridge=b).compute_digest() for b in bridges}) == 1
 
 

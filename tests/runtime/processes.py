@@ -55,7 +55,8 @@ def check_against_openapi(method: str, target: str, media_type: str, reply: Repl
         pattern = re.sub(r"{\w+}", "[^/]+", template)
         if re.fullmatch(pattern, target.partition("?")[0]) and method.lower() in operations:
             response = operations[method.lower()]["responses"][str(reply.status)]
-            if schema := response["content"][media_type].get("schema"):
+            schema = response["content"][media_type]["schema"]
+            if media_type == "application/json":
                 schema = {**schema, "components": OPENAPI_DOCUMENT["components"]}
                 jsonschema.Draft202012Validator(schema).validate(reply.parse_json())
             if reply.status >= 400:

@@ -5,6 +5,8 @@ import io
 import re
 import resource
 import signal
+import subprocess
+import sys
 from unittest import mock
 
 import msgspec
@@ -61,6 +63,31 @@ def test_openapi_document_lists_exactly_the_routes(peer):
     routes = list_routes(mock.Mock())
     assert sorted((route.method, route.path) for route in routes) == sorted(OPERATIONS)
     assert peer.get_resource("/v1/openapi.json").parse_json() == OPENAPI_DOCUMENT
+
+
+def test_generated_client_votes_and_reads_the_results(peer, tmp_path, monkeypatch):
+    (tmp_path / "api.json").write_bytes(peer.get_resource("/v1/openapi.json").body)
+    overrides = {"application/msgpack": "application/octet-stream"}  # the generator lacks the type
+    config = {"post_hooks": [], "content_type_overrides": overrides}
+    (tmp_path / "config.json").write_bytes(msgspec.json.encode(config))
+    options = "--path api.json --config config.json --meta none --output-path generated"
+    command = [sys.executable, "-m", "openapi_python_client", "generate", "--fail-on-warning"]
+    subprocess.run([*command, *options.split()], cwd=tmp_path, check=True)
+    monkeypatch.syspath_prepend(tmp_path)
+    from generated import AuthenticatedClient
+    from generated.api.default import get_labels, get_round, get_status, get_tally, put_vote
+    from generated.types import File
+
+    url, options = f"http://127.0.0.1:{peer.config.api_port}", {"trust_env": False}
+    with AuthenticatedClient(url, peer.config.api_token, httpx_args=options) as client:
+        assert get_status.sync(client=client).last_final_round == 1
+        acknowledgement = put_vote.sync(1, client=client, body=File(io.BytesIO(generate_vote(0))))
+        assert acknowledgement.digest == hashlib.sha256(generate_vote(0)).hexdigest()
+        labels = get_labels.sync(1, client=client).payload.read()
+        assert get_round.sync(1, client=client).labels_digest == hashlib.sha256(labels).hexdigest()
+        tally = scipy.sparse.load_npz(get_tally.sync(1, client=client).payload)
+        assert np.array_equal(tally.toarray(), compute_expected_tally())
+        assert get_labels.sync(2, client=client).error.code == "not_final"
 
 
 def test_every_route_needs_the_token(peer):

@@ -4,11 +4,14 @@ import asyncio
 import contextlib
 import re
 
+import numpy as np
 import pytest
 
 from tallynet.runtime.api.connection import MAX_HEADER_BYTES
 from tallynet.runtime.api.exchange import Response
+from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.server import API_HOST, serve_http
+from tallynet.tally.histogram import count_votes
 from tests.runtime.support import run_async
 
 BODY_BYTES = 24 * 2**20  # above the kernel's socket buffers
@@ -95,3 +98,12 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
             with contextlib.suppress(ConnectionError):
                 complete_count += len(await reader.read()) == BODY_BYTES
     assert complete_count == expected_count
+
+
+@run_async
+async def test_only_equal_tally_requests_share_a_body():
+    encoder, tally = NpzEncoder(3), count_votes(np.array([[0, 1, 2]]), 0)
+    requests = [(1, tally), (1, tally), (2, tally), (1, tally.select_rows(0, 2)), (1, None)]
+    bodies = await asyncio.gather(*(encoder.encode_tally(*request) for request in requests))
+    assert bodies[0] is bodies[1]
+    assert len(set(map(id, bodies))) == 4

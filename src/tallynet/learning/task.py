@@ -157,7 +157,7 @@ class Task(BaseTask):
         dtype, values = dtype.newbyteorder("<"), self.probe_pool.ravel()
         sizes = (self.class_count, self.probe_count, self.rotation_count)
         header = (sizes, self.class_names, self.bridge, dtype.str, self.probe_pool.shape)
-        digest = hashlib.sha256(msgspec.msgpack.encode(header))
+        digest = hashlib.sha256(msgspec.msgpack.encode(header, enc_hook=np.generic.item))
         for start in range(0, len(values), _HASH_BATCH_VALUE_COUNT):
             digest.update(values[start : start + _HASH_BATCH_VALUE_COUNT].astype(dtype).tobytes())
         return digest.hexdigest()

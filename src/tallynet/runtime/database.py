@@ -15,6 +15,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.interface import WriteBatch
 
 DATABASE_NAME = "peer.sqlite"
+MINIMUM_SQLITE_VERSION = (3, 36)  # `serialize`; UPSERT needs 3.24
 # A database of an earlier format is read as it is. Every commit writes the header, so the version
 # rises in the same transaction as the first row that an earlier release could misread.
 DATABASE_FORMAT_VERSION = 2
@@ -105,6 +106,7 @@ def verify_file_version(path: Path) -> None:
 
 def connect_database(path: Path, *, is_writable: bool) -> sqlite3.Connection:
     """A read-only connection leaves the WAL as it is, even the frames that SQLite ignores."""
+    _require_sqlite_version()
     # With psow=0, SQLite repeats the last frame of each commit up to a sector boundary. A torn
     # write at the end of the WAL then cannot damage a commit that was fsynced.
     uri = f"{path.absolute().as_uri()}?psow=0&mode={'rw' if is_writable else 'ro'}"
@@ -180,6 +182,7 @@ def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> N
 
 def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:
     """Return the bytes of a database file that holds the rows of `batch`."""
+    _require_sqlite_version()
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         create_table(connection)
         header = Header(DATABASE_FORMAT_VERSION, owner, len(batch.rows))
@@ -192,3 +195,13 @@ def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:
 
 def _describe_owner(owner: Owner) -> str:
     return f"peer {owner.peer} of network {owner.genesis_digest.hex()[:16]}"
+
+
+def _require_sqlite_version() -> None:
+    if sqlite3.sqlite_version_info < MINIMUM_SQLITE_VERSION or not hasattr(
+        sqlite3.Connection, "serialize"
+    ):
+        raise OperatorError(
+            f"this Python uses SQLite {sqlite3.sqlite_version}; expected a Python that is built "
+            f"with SQLite {'.'.join(map(str, MINIMUM_SQLITE_VERSION))} or later"
+        )

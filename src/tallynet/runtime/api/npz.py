@@ -1,13 +1,34 @@
 """The format of `scipy.sparse.save_npz`, written without SciPy, which costs 28 MB a process."""
 
+import asyncio
 import io
+import weakref
 
 import numpy as np
 
 from tallynet.tally.histogram import Tally
 
 
-def encode_npz(class_count: int, tally: Tally | None = None) -> bytes:
+class NpzEncoder:
+    """Encodes one tally at a time. Equal requests share a body while any of them sends it."""
+
+    def __init__(self, class_count: int) -> None:
+        self._class_count = class_count
+        self._lock = asyncio.Lock()
+        self._bodies: weakref.WeakValueDictionary[object, memoryview] = (
+            weakref.WeakValueDictionary()
+        )
+
+    async def encode_tally(self, round_number: int, tally: Tally | None = None) -> memoryview:
+        key = tally and (round_number, tally.start, tally.stop)
+        async with self._lock:
+            if (body := self._bodies.get(key)) is None:
+                body = await asyncio.to_thread(_encode_npz, self._class_count, tally)
+                self._bodies[key] = body
+        return body
+
+
+def _encode_npz(class_count: int, tally: Tally | None) -> memoryview:
     """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
     no_entries = np.zeros(0, np.int32)
     row_offsets = np.zeros(1, np.int64) if tally is None else tally.row_offsets
@@ -20,4 +41,4 @@ def encode_npz(class_count: int, tally: Tally | None = None) -> bytes:
         indices=no_entries if tally is None else tally.classes,
         data=no_entries if tally is None else tally.counts,
     )
-    return output.getvalue()
+    return memoryview(output.getvalue())

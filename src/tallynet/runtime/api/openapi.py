@@ -106,8 +106,8 @@ _OPERATIONS = {
     ),
 }
 _PARAMETER_SCHEMAS = {
-    "round": {"type": "integer", "minimum": 1, "maximum": MAX_NUMBER},
-    "height": {"type": "integer", "minimum": 1, "maximum": MAX_NUMBER},
+    "round": {"type": "integer", "format": "int64", "minimum": 1, "maximum": MAX_NUMBER},
+    "height": {"type": "integer", "format": "int64", "minimum": 1, "maximum": MAX_NUMBER},
     "start": {"type": "integer", "minimum": 0},
     "stop": {"type": "integer", "minimum": 0},
     "task_digest": {"type": "string"},
@@ -118,7 +118,7 @@ _PARAMETER_SCHEMAS = {
 def build_openapi_document() -> dict[str, Any]:
     schemas: dict[str, Any] = {}
     paths = {
-        path: {method: _describe_operation(path, operation, schemas)}
+        path: {method: _describe_operation(method, path, operation, schemas)}
         for (method, path), operation in _OPERATIONS.items()
     }
     return {
@@ -134,7 +134,7 @@ def build_openapi_document() -> dict[str, Any]:
 
 
 def _describe_operation(
-    path: str, operation: _Operation, schemas: dict[str, Any]
+    method: str, path: str, operation: _Operation, schemas: dict[str, Any]
 ) -> dict[str, Any]:
     responses = {
         str(status): {"description": "Success", "content": _describe_content(content, schemas)}
@@ -155,6 +155,7 @@ def _describe_operation(
         for name, location in locations.items()
     ]
     description: dict[str, Any] = {
+        "operationId": _name_operation(method, path),
         "summary": operation.summary,
         "parameters": parameters,
         "responses": responses,
@@ -165,10 +166,18 @@ def _describe_operation(
     return description
 
 
+def _name_operation(method: str, path: str) -> str:
+    """Return a generated client's function name, such as `put_vote` or `get_round`."""
+    name = path.rpartition("/")[2].strip("{}").removesuffix(".json")
+    return f"{method}_{'decision' if name == 'height' else name}"
+
+
 def _describe_content(content: _Content, schemas: dict[str, Any]) -> dict[str, Any]:
     """Return the content object, and add the schemas that it references to `schemas`."""
     if isinstance(content, str):
-        return {content: {}}
+        # OpenAPI 3.1 needs no schema here, but generators omit a body that has none.
+        schema = {"type": "string"} | ({} if content.startswith("text/") else {"format": "binary"})
+        return {content: {"schema": schema}}
     (schema,), components = msgspec.json.schema_components(
         [content], ref_template="#/components/schemas/{name}"
     )

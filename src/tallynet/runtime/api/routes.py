@@ -23,7 +23,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
 )
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
-from tallynet.runtime.api.npz import encode_npz
+from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
 from tallynet.runtime.api.remedies import REMEDIES, explain_status
@@ -59,6 +59,7 @@ class Routes:
         self._driver = driver
         self._peer = driver.peer
         self._settings = driver.directory.genesis.settings
+        self._npz_encoder = NpzEncoder(self._settings.class_count)
 
     def list_routes(self) -> list[Route]:
         return [
@@ -153,8 +154,7 @@ class Routes:
         if tallies is None:
             message = f"too few peers have answered to compute the tally of round {round_number}"
             raise ApiError(503, "unavailable", message)
-        body = await asyncio.to_thread(encode_npz, self._settings.class_count, *tallies)
-        return Response(body, BINARY_TYPE)
+        return Response(await self._npz_encoder.encode_tally(round_number, *tallies), BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")
