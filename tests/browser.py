@@ -31,8 +31,9 @@ def open_page():
 
 def check_page_width(page):
     """Fail if any element extends beyond the window."""
-    assert not page.evaluate(
+    overflowing = page.evaluate(
         """[...document.body.querySelectorAll("*")]
             .filter(element => element.getBoundingClientRect().right > innerWidth + 1)
             .map(element => element.tagName)"""
     )
+    assert not overflowing, overflowing
