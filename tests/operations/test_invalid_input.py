@@ -5,11 +5,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
-from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.messages.dispersal import Fragment, StoreFragments, Upload
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.messages.frames import decode_messages, encode_messages
 from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
 from tallynet.protocol.records.cell_log import get_vote_id
@@ -21,7 +18,6 @@ from tests.simulation.support import (
     PROBE_COUNT,
     admit_votes,
     deliver_message,
-    list_abort_reasons,
     read_tally,
     run_round,
     start_network,
@@ -61,34 +57,6 @@ def test_replayed_messages_change_no_round():
     assert sorted(run_round(simulation, range(6)).counted) == list(range(6))
     for round_number in (1, 2):
         read_tally(simulation, 0, round_number)
-
-
-@pytest.mark.parametrize("is_holder_lost", [False, True])
-def test_undecodable_uploads_do_not_stop_rounds(is_holder_lost):
-    members = [build_member(index, accepts_inbound=index > 0) for index in range(PEER_COUNT)]
-    # Measurements would connect the voter to more holders, which could then get its intact slice.
-    simulation = start_network(members, Timing(measurement_interval_seconds=0))
-    voters = set(range(PEER_COUNT))
-
-    def corrupt_uploads(process, destination, frame):
-        for index, message in enumerate(frame):
-            if process.index == 0 and isinstance(message, Upload):
-                slices = [b"\xff" * 20] * len(message.slices)
-                frame[index] = replace(message, slices=slices)
-
-    simulation.hooks.on_send.insert(0, corrupt_uploads)
-    for round_number in (1, 2, 3):
-        simulation.clients[0].set_vector(round_number, ABSTENTIONS)
-        admit_votes(simulation, [0])
-        if is_holder_lost and round_number == 1:
-            holder = simulation.chain.epoch.layout.cells[0].holders[0]
-            simulation.stop_peers([holder])
-            voters.remove(holder)
-        assert set(run_round(simulation, voters).counted) == voters
-
-    assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] >= 3
-    # Such a vote cannot be rebuilt, but the next layout omits the lost holder.
-    assert len(list_abort_reasons(simulation)) == is_holder_lost
 
 
 def test_any_registered_peer_can_read_the_vote_of_another():

@@ -117,7 +117,7 @@ def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
     leaders = {next(cell.iterate_leaders(height)) for cell in layout.cells}
     leaders.add(next(layout.iterate_proposers(height)))
     mergers = [
-        next(graph.iterate_executors(e.task, height)) for e in graph.list_tally_edges(0, 50_000)
+        next(graph.iterate_executors(e.task, height)) for e in graph.list_read_edges(0, 50_000)
     ]
     assert len(leaders) == len(layout.cells) + 1
     assert {registry.members[peer].uplink_kbps for peer in leaders} == {5_000}

@@ -5,9 +5,7 @@ import pytest
 from tallynet.consensus.messages import Accept, Ballot, Log, Reply
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.messages.relay import RelayReply, RelayRequest
-from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Abort, Decision, Final, Proposal, encode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.simulation.reference import hash_integers
@@ -17,7 +15,6 @@ from tests.simulation.support import (
     PROBE_COUNT,
     deliver_message,
     get_status,
-    run_round,
     start_network,
 )
 
@@ -42,18 +39,6 @@ def test_acceptor_refuses_a_final_below_the_quorum():
     assert propose_final(participant_count=2, ballot_counter=100) == set()
     assert simulation.count_marks()[Mark.PROPOSAL_REFUSED] == 1
     assert propose_final(participant_count=3, ballot_counter=101) == {0}
-
-
-def test_undecodable_slice_counts_as_abstentions():
-    simulation = start_network(5)
-    abstentions = [-1] * PROBE_COUNT
-    simulation.clients[0].set_vector(1, abstentions)
-    fragment = Fragment(0, get_vote_id(hash_integers(abstentions)), 0, b"\xff" * 200)
-    holder = simulation.chain.epoch.layout.cells[0].holders[0]
-    deliver_message(simulation, 0, holder, StoreFragments(2, [fragment]))
-
-    assert len(run_round(simulation, range(5)).counted) == 5
-    assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
 
 
 def test_proposals_that_differ_only_in_the_order_of_uplinks_are_told_apart():

@@ -108,6 +108,7 @@ class Attempt:
             cell,
             height_state.codec,
             self._uploader,
+            freshness,
             get_measured_uplink,
         )
         self.holder = Holder(

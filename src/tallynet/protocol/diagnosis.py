@@ -6,8 +6,7 @@ from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
 DIVERGENCE_REASON = (
-    "this peer has another chain of decisions than the peers around it, as after their restore from"
-    " a backup; to follow theirs, stop it and move its state directory away"
+    "the peers around this one have another chain of decisions, as after a restore from a backup"
 )
 
 

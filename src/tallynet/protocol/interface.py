@@ -23,6 +23,7 @@ class Table(enum.IntEnum):
     FRAGMENT = 5  # by height
     CLOSED_SET = 6  # by height
     ADMISSION = 7  # by height: the id of this peer's vote that was admitted
+    VOTE_IDS = 8  # by height: the closed sets of a final round that is no longer retained
 
 
 class Key(NamedTuple):

@@ -24,6 +24,7 @@ from tallynet.protocol.chain.round_records import (
     build_final_record,
     find_opened_time,
 )
+from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.diagnosis import diagnose_round
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
@@ -60,7 +61,7 @@ from tallynet.protocol.messages.links import MeasurementReply, MeasurementReques
 from tallynet.protocol.messages.membership import JoinRequest
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import ForwardedReply
-from tallynet.protocol.records.cell_log import combine_checksums, get_vote_id
+from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.registry import Registry
@@ -296,9 +297,9 @@ class Peer:
         self._clock.advance_time(now)
         decision, final = self._history.get_final(round_number)
         height_state = self._height_states.get_state(decision.height)
-        output = None if height_state is None else height_state.runner.read_rows(start, stop)
-        checksum = combine_checksums(final.closed_set_checksums)
-        return output.tally if output and output.closed_set_checksum == checksum else None
+        if height_state is None:
+            return None
+        return height_state.runner.read_rows(start, stop, final.tally_digest)
 
     def read_decision(self, height: int) -> bytes | None:
         return self._disk.read_row(Key(Table.DECISION, height))
@@ -321,14 +322,14 @@ class Peer:
         decision, final = self._history.get_final(round_number)
         if index not in final.participants:
             return VoteResult(VoteState.ROUND_CLOSED)
-        counted_id = self._disk.read_row(Key(Table.ADMISSION, decision.height))
-        if counted_id is None and not self.is_retained(round_number):
-            return VoteResult(VoteState.ROUND_CLOSED)  # no peer knows the vector any more
-        if counted_id is None:
+        if (
+            counted_id := self._disk.read_row(key := Key(Table.ADMISSION, decision.height))
+        ) is None:
             store = self._height_states.get_store(decision.height)
             if (closed_set := store.fetch_closed_set(store.get_voter_cell(index))) is None:
                 return VoteResult(VoteState.PENDING)
-            counted_id = closed_set.get(index)
+            self._disk.write_row(key, counted_id := closed_set[index])
+            self._disk.request_sync()
         if counted_id == get_vote_id(vote.digest):
             return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
         return VoteResult(VoteState.ALREADY_VOTED)
@@ -412,7 +413,10 @@ class Peer:
             for peer in ended.relay.list_downstream_peers():
                 self._outbox.send_message(peer, decided)
         self._height_states.unload_height(self._history.height)
+        first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
+        for round_number in range(first_retained_round, history.first_retained_round):
+            archive_closed_sets(self._disk, history.list_heights(round_number)[-1])
         self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._heartbeats.handle_new_height()

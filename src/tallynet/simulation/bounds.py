@@ -75,14 +75,16 @@ class FaultBounds:
         final_round = simulation.promises.rounds[round_number]
         height = final_round.decision.height
         intact = {p for p in simulation.registered if self._loss_heights.get(p, 0) < height}
-        fragments = simulation.ledger.heights[height].fragments
+        ledger = simulation.ledger.heights[height]
         for cell in self._chain.get_epoch(height).layout.cells:
             holders = intact.intersection(cell.holders)
             if 2 * len(holders) <= len(cell.holders):
                 return False
             for vote in final_round.counted.items():
                 fragment_indices = {
-                    fragment_index for peer, fragment_index in fragments[vote] if peer in holders
+                    index
+                    for peer, index in ledger.fragments[vote]
+                    if peer in holders and (vote, index) not in ledger.corrupt_fragments
                 }
                 if vote[0] in cell.voters and len(fragment_indices) < cell.slice_count:
                     return False

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.base import Message
@@ -27,6 +29,7 @@ from tallynet.protocol.messages.reports import CloseRequest
 from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.divergence import start_diverged_process
+from tallynet.simulation.ledger import CORRUPT_FRAGMENT
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
 from tallynet.simulation.scenario import Fault, LinkFaults, build_member
@@ -56,6 +59,8 @@ class FaultInjector:
         self._is_active = False
         self._resume_time = 0.0  # no fault is drawn before it
         self._armed: dict[type | Table, Callable[[Node], None]] = {}
+        self._is_corruption_armed = False
+        self._corrupted_votes: set[tuple[int, bytes]] = set()
         self._snapshots: defaultdict[int, list[Storage]] = defaultdict(list)
         self._injectors: dict[Fault, Callable[[Node], object]] = {
             Fault.CRASH: self._crash_node,
@@ -76,7 +81,9 @@ class FaultInjector:
             Fault.JOIN: self._join_node,
             Fault.REMOVAL: self._remove_nodes,
             Fault.DIVERGENCE: self._diverge_node,
+            Fault.CORRUPTION: self._arm_corruption,
         }
+        simulation.hooks.on_send.insert(0, self._corrupt_fragment)
         simulation.hooks.on_send.append(self._handle_send)
         simulation.hooks.on_write.append(self._handle_write)
 
@@ -256,6 +263,20 @@ class FaultInjector:
         self._schedule_cut(cut, self._scenario.max_fault_seconds)
         for peer in others:
             self._simulation.network.fail_connection(peer, first)
+
+    def _arm_corruption(self, _: Node) -> None:
+        self._is_corruption_armed = True
+
+    def _corrupt_fragment(self, process: Process, destination: int, frame: list[Message]) -> None:
+        """Replace one fragment of a vote, as faulty memory would."""
+        message = frame[0]
+        if not (self._is_active and self._is_corruption_armed and type(message) is StoreFragments):
+            return
+        first, *others = message.fragments
+        if first[:2] not in self._corrupted_votes and self._random.random() < 0.5:
+            self._is_corruption_armed = False
+            self._corrupted_votes.add(first[:2])
+            frame[0] = replace(message, fragments=[first._replace(data=CORRUPT_FRAGMENT), *others])
 
     def _lose_message_type(self, _: Node) -> None:
         message_type, network = self._random.choice(_MESSAGE_TYPES), self._simulation.network

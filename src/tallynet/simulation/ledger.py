@@ -19,6 +19,8 @@ from tallynet.protocol.replication.acceptors import CELL_LOG
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Hooks, Process
 
+CORRUPT_FRAGMENT = b"\xff" * 3  # no slice has this mode
+
 _VoteKey = tuple[int, VoteId]  # voter, vote id
 
 
@@ -39,6 +41,7 @@ class HeightLedger:
     fragments: dict[_VoteKey, set[tuple[int, int]]] = field(
         default_factory=lambda: defaultdict(set)
     )
+    corrupt_fragments: set[tuple[_VoteKey, int]] = field(default_factory=set)
 
 
 class Ledger:
@@ -52,10 +55,11 @@ class Ledger:
             if table is Table.ACCEPTOR:
                 self._record_acceptor(process.index, height, name, decode_value(row, AcceptorState))
             elif table is Table.FRAGMENT:
-                for voter, vote_id, fragment_index, _ in decode_value(row, list[Fragment]):
-                    self.heights[height].fragments[voter, vote_id].add(
-                        (process.index, fragment_index)
-                    )
+                ledger = self.heights[height]
+                for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):
+                    ledger.fragments[voter, vote_id].add((process.index, fragment_index))
+                    if data == CORRUPT_FRAGMENT:
+                        ledger.corrupt_fragments.add(((voter, vote_id), fragment_index))
 
     def _record_acceptor(self, peer: int, height: int, name: bytes, state: AcceptorState) -> None:
         ledger, key = self.heights[height], (name, peer)

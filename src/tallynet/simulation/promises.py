@@ -26,6 +26,7 @@ class _Submission:
     vector: list[int]
     start_count: int  # of the last process that gave such an answer
     acknowledged_attempts: set[int] = field(default_factory=set)
+    is_refused: bool = False  # whether its last answer was `already_voted`
 
 
 @dataclass
@@ -62,13 +63,15 @@ class PromiseChecker:
             submission = self._submissions[round_number].setdefault(
                 key, _Submission(vote.vector.tolist(), process.start_count)
             )
-            submission.start_count = process.start_count
+            submission.start_count, submission.is_refused = process.start_count, False
             if result.state is VoteState.ACKNOWLEDGED:
                 submission.acknowledged_attempts.add(result.attempt)
                 self._check_acknowledgement(process, round_number, key[1], result.attempt)
         elif not self._is_refusal_valid(process, round_number, key[1], result.state):
             detail = f"peer {key[0]} answers {result.state.value} in round {round_number}"
             raise ViolationError("refusal", detail)
+        elif result.state is VoteState.ALREADY_VOTED and key in self._submissions[round_number]:
+            self._submissions[round_number][key].is_refused = True
 
     def check_record(self, process: Process, round_number: int, record: RoundRecord | None) -> None:
         is_final = record is not None and record.state == "final"
@@ -123,22 +126,21 @@ class PromiseChecker:
         self, process: Process, round_number: int, vote_id: VoteId, state: VoteState
     ) -> bool:
         peer, last_final_round = process.index, process.peer.last_final_round
-        if state is VoteState.CATCHING_UP:
-            return not process.peer.is_ready
+        if state is VoteState.CATCHING_UP and not process.peer.is_ready:
+            return True
         if state is VoteState.ROUND_NOT_OPEN:
             return round_number > last_final_round + 1
         submissions = self._submissions[round_number]
-        if state is VoteState.ALREADY_VOTED and not any(
+        if state is not VoteState.ROUND_CLOSED and not any(
             voter == peer and other_id != vote_id for voter, other_id in submissions
         ):
             return False
         if round_number <= last_final_round:
             is_counted = self.rounds[round_number].counted.get(peer) == vote_id
-            # Past the retention, nothing records which vector was counted.
-            return not is_counted or not process.peer.is_retained(round_number)
+            return state is not VoteState.CATCHING_UP and not is_counted
         submission = submissions.get((peer, vote_id))
         is_taken = submission is not None and submission.start_count == process.start_count
-        return state is VoteState.ALREADY_VOTED and not is_taken
+        return state is not VoteState.ROUND_CLOSED and not is_taken
 
     def _check_decision(self, decision: Decision) -> None:
         if not isinstance(final := decision.outcome, Final):
@@ -153,6 +155,8 @@ class PromiseChecker:
                 f"round {round_number} counts {unknown}, which no request submitted with effect"
             )
             raise ViolationError("acknowledgement", detail)
+        if refused := sorted(vote for vote in counted.items() if submissions[vote].is_refused):
+            raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
         vectors = [submissions[vote].vector for vote in counted.items()]
         rows = reference.count_rows(vectors, self._settings.probe_count)
         labels = reference.compute_labels(rows, self._settings.averaged_probe_count)

@@ -43,11 +43,14 @@ class Fault(enum.Enum):
     JOIN = enum.auto()
     REMOVAL = enum.auto()
     DIVERGENCE = enum.auto()
+    CORRUPTION = enum.auto()
 
 
 # After these, a peer can be from before the fork, and may rightly follow the diverged peer.
 _EXCLUDED_BY_DIVERGENCE = {Fault.WIPE, Fault.ROLLBACK, Fault.SPLIT_HISTORY, Fault.JOIN}
-_INDEPENDENT_FAULTS = [fault for fault in Fault if fault is not Fault.DIVERGENCE]
+_INDEPENDENT_FAULTS = [
+    fault for fault in Fault if fault not in (Fault.DIVERGENCE, Fault.CORRUPTION)
+]
 
 
 class DiskModel(enum.Enum):
@@ -158,6 +161,9 @@ def generate_scenario(seed: int) -> Scenario:
     if random.random() < 0.06:
         weights = {**scenario.fault_weights, Fault.WIPE: 3.0}
         return replace(scenario, fault_weights=weights, disk_model=DiskModel.UNLIMITED_WIPES)
+    if seed % 5 == 3:
+        weights = {**scenario.fault_weights, Fault.CORRUPTION: 3.0}
+        scenario = replace(scenario, fault_weights=weights)
     if seed % 2 and _EXCLUDED_BY_DIVERGENCE.isdisjoint(scenario.fault_weights):
         weights = {**scenario.fault_weights, Fault.DIVERGENCE: 2.0}
         scenario = replace(scenario, fault_weights=weights)

@@ -46,6 +46,8 @@ class Mark(enum.Enum):
     REMOVAL_REFUSED = enum.auto()
     FRAGMENT_REPAIRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
-    # The next two need a peer that does not follow the protocol.
-    PROPOSAL_REFUSED = enum.auto()
     SLICE_UNDECODABLE = enum.auto()
+    # The others need a peer that does not follow the protocol.
+    PROPOSAL_REFUSED = enum.auto()
+    UPLOAD_REFUSED = enum.auto()
+    TALLY_DIGEST_MISMATCH = enum.auto()

@@ -125,9 +125,21 @@ class TaskGraph:
         edges = self._list_edges(task.stage + 1, group, *self.get_range(task))
         return [(edge.task, edge._replace(task=task)) for edge in edges]
 
-    def list_tally_edges(self, start: int, stop: int) -> list[Edge]:
-        """Return the edges whose concatenation is the complete tally of the given probes."""
-        return self._list_edges(self._tally_stage, 0, start, stop)
+    def list_read_edges(self, start: int, stop: int) -> list[Edge]:
+        """Return what a reader of the given probes needs to recompute the root's digest.
+
+        That is the complete tally of each part with one of them, and the digest of each largest
+        subtree without one. The edges ascend by probe.
+        """
+
+        def expand_task(task: Task) -> Iterator[Edge]:
+            for edge in self.list_inputs(task):
+                if edge.task.stage > self._tally_stage and edge.start < stop and start < edge.stop:
+                    yield from expand_task(edge.task)
+                else:
+                    yield edge
+
+        return list(expand_task(self.root))
 
     def _list_edges(self, stage: int, group: int, start: int, stop: int) -> list[Edge]:
         bounds = self._stages[stage].part_bounds

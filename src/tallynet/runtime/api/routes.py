@@ -152,7 +152,9 @@ class Routes:
 
         tallies = await self._fetch_final_result(round_number, parse_timeout(request), read_tallies)
         if tallies is None:
-            message = f"too few peers have answered to compute the tally of round {round_number}"
+            message = (
+                f"too few peers have answered with intact parts of round {round_number}'s tally"
+            )
             raise ApiError(503, "unavailable", message)
         return Response(await self._npz_encoder.encode_tally(round_number, *tallies), BINARY_TYPE)
 

@@ -5,7 +5,7 @@ from contextlib import ExitStack, contextmanager
 from typing import Any
 from unittest import mock
 
-from tallynet.protocol.chain import history, labels
+from tallynet.protocol.chain import history, labels, vote_slices
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.replication import acceptors
 from tallynet.protocol.roles.proposer import rebalance
@@ -39,7 +39,7 @@ _REPEATED_CALLS: tuple[_Target, ...] = (
     ((VectorCodec,), "decode_slices", lambda codec, slices: (codec, *slices)),
     ((VectorCodec,), "decode_labels", _build_value_key),
     ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
-    ((labels, reconstruction, upload_bases), "compute_vector_digest", id),
+    ((labels, vote_slices, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_proposal", _build_value_key),
     ((acceptors, labels), "encode_value", _build_value_key),
     ((ChunkedRequest,), "assemble_request", lambda chunks: (chunks.head, *chunks.tail)),

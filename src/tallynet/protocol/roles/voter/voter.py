@@ -4,8 +4,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.saved_vote import SavedVote, read_saved_vote
+from tallynet.protocol.chain.vote_slices import decode_vote
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -15,6 +17,7 @@ from tallynet.protocol.messages.dispersal import Admission, AdmitRequest, Disper
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
 from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
@@ -36,6 +39,7 @@ class Voter:
         cell: Cell,
         codec: VectorCodec,
         uploader: Uploader,
+        freshness: Freshness,
         get_measured_uplink: Callable[[], int],
     ) -> None:
         self._clock = environment.clock
@@ -48,6 +52,7 @@ class Voter:
         self._cell = cell
         self._codec = codec
         self._uploader = uploader
+        self._freshness = freshness
         self._get_measured_uplink = get_measured_uplink
         self._retries = detector.create_retries()
         self._is_answered = False
@@ -88,11 +93,21 @@ class Voter:
         # A vote that was ever saved stays pending even if another vector is admitted: after an
         # abort, it may still be counted.
         is_saved = vote.digest == self._saved.digest or vote_id in self._saved.replaced_ids
-        return VoteResult(VoteState.PENDING if is_saved else VoteState.ALREADY_VOTED)
+        return VoteResult(VoteState.PENDING if is_saved else self._answer_other_vector())
+
+    def _answer_other_vector(self) -> VoteState:
+        """An earlier process may have sent that vector, and its disk may be lost or old."""
+        first_height = self._epoch.height - self._epoch.attempt + 1
+        status = self._freshness.get_acceptor_status(first_height)
+        if status is AcceptorStatus.WIPED:
+            return VoteState.PENDING
+        if status is AcceptorStatus.RESTARTED and self.admitted_id is None:
+            return VoteState.CATCHING_UP
+        return VoteState.ALREADY_VOTED
 
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
-            # It lets the peer answer a repeated request after the closed set has expired.
+            # It lets the peer answer a repeated request without the closed set.
             self._disk.write_row(Key(Table.ADMISSION, self._epoch.height), admission.vote_id)
             self._disk.request_sync()
         self._is_answered, self.admitted_id = True, admission.vote_id
@@ -112,7 +127,13 @@ class Voter:
             return
         height = self._epoch.height
         if self._saved.height != height:  # the attempt that it was sent to is aborted
-            self._save_vote(Vote(self._codec.decode_slices(self._saved.slices), self._saved.digest))
+            digest = self._saved.digest
+            if (
+                vector := decode_vote(self._codec, self._saved.slices, get_vote_id(digest))
+            ) is None:
+                self._saved = None  # it may have caused the abort; the client can submit it again
+                return
+            self._save_vote(Vote(vector, digest))
         self._clock.schedule_tick()
         vote_id = get_vote_id(self._saved.digest)
         # An admitted voter keeps asking, slowly: that is what makes a new leader take over.

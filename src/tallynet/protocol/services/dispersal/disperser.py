@@ -1,11 +1,11 @@
 """Adds parity to votes, and sends one fragment of each to each holder of the cell."""
 
-import contextlib
 import math
 from collections import deque
 from dataclasses import dataclass
 
 from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.vote_slices import decode_vote
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -25,7 +25,6 @@ from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
-from tallynet.tally.vector import DecodeError
 
 # Fragments go out over many connections at once, so TCP's congestion control does not limit their
 # sum. Dispersal is therefore paced by the registered uplink rate, and runs ahead of the link by at
@@ -97,14 +96,15 @@ class Disperser:
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if sender not in self._cell.voters or len(upload.slices) != self._cell.slice_count:
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
-        self.disperse_vote(sender, upload.vote_id, upload.slices)
-        if sender != self._index and has_low_bandwidth(self._epoch.registry.members[sender]):
-            with contextlib.suppress(DecodeError):
-                route, vector = (
-                    (sender, self._index),
-                    self._codec.decode_slices(upload.slices),
-                )
+        if sender != self._index:
+            # An admitted vote that no holder can count would cost the attempt.
+            if (vector := decode_vote(self._codec, upload.slices, upload.vote_id)) is None:
+                self._outbox.count_mark(Mark.UPLOAD_REFUSED)
+                return
+            if has_low_bandwidth(self._epoch.registry.members[sender]):
+                route = (sender, self._index)
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
+        self.disperse_vote(sender, upload.vote_id, upload.slices)
 
     def handle_delta_upload(self, sender: int, upload: DeltaUpload) -> None:
         route, height = (sender, self._index), self._epoch.height

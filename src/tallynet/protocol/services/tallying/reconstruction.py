@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.saved_vote import read_saved_vote
+from tallynet.protocol.chain.vote_slices import decode_vote, rebuild_slices
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -29,13 +30,12 @@ from tallynet.protocol.messages.tallying import (
     RestoreRequest,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import decode_fragments, encode_fragments
-from tallynet.tally.vector import DecodeError, compute_vector_digest
+from tallynet.tally.erasure import encode_fragments
 
 
 @dataclass
@@ -112,13 +112,14 @@ class FragmentReconstruction:
                 voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
             )
             self._rebuilds[voter, vote_id] = rebuild
-            if voter == self._index:
+            if voter == self._index and vote_id is not None:
                 saved = read_saved_vote(self._disk, self._epoch.round_number)
-                if saved and (saved.height, get_vote_id(saved.digest)) == (
-                    self._epoch.height,
-                    vote_id,
+                if (
+                    saved is not None
+                    and saved.height == self._epoch.height
+                    and decode_vote(self._codec, saved.slices, vote_id) is not None
                 ):
-                    rebuild.vote = (get_vote_id(saved.digest), saved.slices)
+                    rebuild.vote = (vote_id, saved.slices)
             self._request_fragments(rebuild)
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
         return rebuild
@@ -218,16 +219,8 @@ class FragmentReconstruction:
         self._clock.schedule_tick()
 
     def _decode_vote(self, rebuild: Rebuild) -> None:
-        cell = rebuild.cell
         for vote_id, fragments in rebuild.fragments.items():
-            if len(fragments) < cell.slice_count:
-                continue
-            try:
-                slices = decode_fragments(fragments, cell.slice_count, len(cell.holders))
-                digest = compute_vector_digest(self._codec.decode_slices(slices))
-            except DecodeError:
-                continue
-            if get_vote_id(digest) == vote_id:
+            if slices := rebuild_slices(self._codec, rebuild.cell, fragments, vote_id):
                 self._outbox.count_mark(Mark.VOTE_REBUILT)
                 rebuild.vote, rebuild.fragments = (vote_id, slices), {}
                 return

@@ -1,13 +1,13 @@
 """What each kind of task computes, and its encoding between peers."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.tallying import TaskResult
-from tallynet.protocol.placement.task_graph import Edge, TaskKind
+from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKind
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import hash_digests
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -19,7 +19,7 @@ from tallynet.tally.vector import DecodeError, Vector
 
 @dataclass(frozen=True)
 class Output:
-    """A partial tally or, from LABEL and GATHER tasks, labels with the digest of their tally."""
+    """A partial tally or, from LABEL and GATHER tasks, the digest of a tally and its labels."""
 
     voter_count: int
     closed_set_checksum: int  # names the closed sets whose votes it counts
@@ -34,9 +34,9 @@ class Output:
 
 
 def combine_inputs(
-    kind: TaskKind | None, inputs: Sequence[Output], settings: Settings
+    kind: TaskKind, inputs: Sequence[Output], settings: Settings, is_decided: bool
 ) -> Output | None:
-    """Run a task of `kind`; None stands for a client's read of tally rows.
+    """Run a task of `kind`. Once the height `is_decided`, only the digests of tallies are needed.
 
     Return None if ranges that must cover the same votes do not. That takes faults beyond the
     bounds of docs/guarantees.md, and the only safe reaction is to produce nothing.
@@ -50,12 +50,28 @@ def combine_inputs(
         return None
     first = Output(inputs[0].voter_count, inputs[0].closed_set_checksum)
     if kind is TaskKind.LABEL:
-        labels = tallies[0].compute_labels(settings.first_averaged_probe)
+        labels = None if is_decided else tallies[0].compute_labels(settings.first_averaged_probe)
         return replace(first, labels=labels, digest=tallies[0].compute_digest())
-    if kind is TaskKind.GATHER:
-        labels = np.concatenate([item.labels for item in inputs if item.labels is not None])
-        return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))
-    return replace(first, tally=concatenate_tallies(tallies))
+    parts = [item.labels for item in inputs if item.labels is not None]
+    labels = np.concatenate(parts) if len(parts) == len(inputs) else None
+    return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))
+
+
+def assemble_read(
+    graph: TaskGraph, outputs: Mapping[Edge, Output], settings: Settings
+) -> Output | None:
+    """Return the rows in the `outputs` of `list_read_edges`, with the digest of the whole tally."""
+
+    def run_task(task: Task) -> Output | None:
+        results = [outputs.get(edge) or run_task(edge.task) for edge in graph.list_inputs(task)]
+        if len(inputs := [item for item in results if item is not None]) < len(results):
+            return None
+        return combine_inputs(graph.get_kind(task), inputs, settings, is_decided=True)
+
+    if (root := run_task(graph.root)) is None:
+        return None
+    tallies = [item.tally for item in outputs.values() if item.tally is not None]
+    return replace(root, tally=concatenate_tallies(tallies))
 
 
 def encode_output(
@@ -64,8 +80,7 @@ def encode_output(
     if output.tally is not None:
         payload = encode_tally(output.tally, codec)
     else:
-        assert output.labels is not None
-        payload = codec.encode_labels(output.labels, edge.start)
+        payload = b"" if output.labels is None else codec.encode_labels(output.labels, edge.start)
     return TaskResult(
         *heights, edge, output.voter_count, output.closed_set_checksum, payload, output.digest
     )
@@ -76,6 +91,8 @@ def decode_output(result: TaskResult, kind: TaskKind, codec: VectorCodec) -> Out
     output = Output(result.voter_count, result.closed_set_checksum, digest=result.digest)
     try:
         if kind in (TaskKind.LABEL, TaskKind.GATHER):
+            if result.subject_height < result.height:
+                return output
             return replace(output, labels=codec.decode_labels(result.payload, start, stop))
         tally = decode_tally(result.payload, start, stop, result.voter_count, codec)
     except DecodeError as error:

@@ -8,7 +8,7 @@ missing is recomputed. A client's read of an old tally is a demand too.
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from random import Random
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -18,11 +18,12 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
-from tallynet.protocol.records.cell_log import VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_output import (
     Output,
+    assemble_read,
     combine_inputs,
     decode_output,
     encode_output,
@@ -31,6 +32,8 @@ from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally, merge_tallies
 from tallynet.tally.vector import DecodeError
+
+_Vote = tuple[int, VoteId]  # with its voter
 
 
 @dataclass(eq=False)
@@ -46,8 +49,8 @@ class _Job:
     is_substitute_allowed: bool = True
     executors: dict[Edge, int] = field(default_factory=dict)  # of the inputs, as last selected
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
-    missing_votes: list[tuple[int, VoteId]] | None = None  # of a COUNT task, once the cell closed
-    counted_votes: set[tuple[int, VoteId]] = field(default_factory=set)  # of a COUNT task
+    missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
+    counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
     tally: Tally | None = None  # of `counted_votes`
 
 
@@ -102,12 +105,16 @@ class TaskRunner:
         job.is_substitute_allowed = is_substitute_allowed
         self._demand_job(job, unreachable)
 
-    def read_rows(self, start: int, stop: int) -> Output | None:
-        """Return rows of the complete tally, or demand them and return None."""
+    def read_rows(self, start: int, stop: int, tally_digest: bytes) -> Tally | None:
+        """Return rows of the tally that has `tally_digest`, or demand them and return None."""
         if (job := self._jobs.get(range(start, stop))) is None:
-            job = self._add_job(range(start, stop), self._graph.list_tally_edges(start, stop))
+            job = self._add_job(range(start, stop), self._graph.list_read_edges(start, stop))
         self._demand_job(job, NO_PEERS)
-        return job.output
+        if job.output is not None and job.output.digest != tally_digest:
+            self._outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
+            job.output = None
+        tally = None if job.output is None else job.output.tally
+        return None if tally is None else tally.select_rows(start, stop)
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
         self._check_edge(request.edge)
@@ -230,13 +237,20 @@ class TaskRunner:
             ):
                 job.missing_votes.pop()
             if not job.missing_votes:
-                self._counting_jobs.remove(job)
-                tally = self._count_votes(job, closed_set.items())
-                self._finish_job(
-                    job, Output(len(closed_set), compute_closed_set_checksum(closed_set), tally)
-                )
+                self._finish_counting(job, closed_set)
 
-    def _count_votes(self, job: _Job, votes: Iterable[tuple[int, VoteId]]) -> Tally:
+    def _finish_counting(self, job: _Job, closed_set: Admissions) -> None:
+        tally = self._count_votes(job, closed_set.items())
+        job.missing_votes = [vote for vote in closed_set.items() if vote not in job.counted_votes]
+        if job.missing_votes:  # their slices were corrupt, and are restored like lost ones
+            job.demand_start = min(job.demand_start, self._clock.now)
+            self._clock.schedule_check(self._clock.now)
+        else:
+            self._counting_jobs.remove(job)
+            checksum = compute_closed_set_checksum(closed_set)
+            self._finish_job(job, Output(len(closed_set), checksum, tally))
+
+    def _count_votes(self, job: _Job, votes: Iterable[_Vote]) -> Tally:
         """Return the tally of those `votes` whose slices are here, reusing the last call's."""
         assert job.task is not None
         slices = {
@@ -246,27 +260,27 @@ class TaskRunner:
         }
         if not job.counted_votes <= slices.keys():
             job.counted_votes, job.tally = set(), None
-        payloads = [payload for vote, payload in slices.items() if vote not in job.counted_votes]
-        if payloads or job.tally is None:
-            tally = self._count_slices(payloads, *self._graph.get_range(job.task))
+        uncounted = [item for item in slices.items() if item[0] not in job.counted_votes]
+        if uncounted or job.tally is None:
+            tally = self._count_slices(job, uncounted)
             job.tally = tally if job.tally is None else merge_tallies([job.tally, tally])
-            job.counted_votes = set(slices)
         return job.tally
 
-    def _count_slices(self, payloads: list[bytes], start: int, stop: int) -> Tally:
-        """Return the tally of `payloads`, in which an undecodable one counts as abstentions.
-
-        Every executor sees the same bytes, so the result stays a pure function of them, and a voter
-        that sends garbage cannot abort the round.
-        """
+    def _count_slices(self, job: _Job, slices: list[tuple[_Vote, bytes]]) -> Tally:
+        """Return the tally of those `slices` that can be decoded, and discard the others."""
+        assert job.task is not None
+        payloads = [payload for _, payload in slices]
         try:
-            return self._codec.count_slices(payloads, start, stop)
+            tally = self._codec.count_slices(payloads, *self._graph.get_range(job.task))
         except DecodeError:
-            if middle := len(payloads) // 2:
-                halves = (payloads[:middle], payloads[middle:])
-                return merge_tallies([self._count_slices(half, start, stop) for half in halves])
+            if middle := len(slices) // 2:
+                halves = (slices[:middle], slices[middle:])
+                return merge_tallies([self._count_slices(job, half) for half in halves])
             self._outbox.count_mark(Mark.SLICE_UNDECODABLE)
-            return replace(self._codec.count_slices([], start, stop), voter_count=1)
+            self._store.discard_fragment(*slices[0][0], job.task.part)
+            return self._count_slices(job, [])
+        job.counted_votes.update(vote for vote, _ in slices)
+        return tally
 
     def _find_waiting_jobs(self, edge: Edge) -> list[_Job]:
         if self._is_current:  # a push can be the first news of a task
@@ -278,11 +292,16 @@ class TaskRunner:
     def _add_input(self, edge: Edge, output: Output) -> None:
         for job in self._waiting_jobs.pop(edge, []):
             job.inputs[edge] = output
-            inputs = [item for item in job.inputs.values() if item is not None]
+            inputs = {key: item for key, item in job.inputs.items() if item is not None}
             if len(inputs) == len(job.inputs):
                 job.inputs = {}
-                kind = None if job.task is None else self._graph.get_kind(job.task)
-                self._finish_job(job, combine_inputs(kind, inputs, self._settings))
+                self._finish_job(job, self._run_task(job.task, inputs))
+
+    def _run_task(self, task: Task | None, inputs: dict[Edge, Output]) -> Output | None:
+        if task is None:
+            return assemble_read(self._graph, inputs, self._settings)
+        kind, is_decided = self._graph.get_kind(task), not self._is_current
+        return combine_inputs(kind, list(inputs.values()), self._settings, is_decided)
 
     def _finish_job(self, job: _Job, output: Output | None) -> None:
         job.output = output

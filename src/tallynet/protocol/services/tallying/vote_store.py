@@ -6,6 +6,7 @@ from functools import cached_property
 from random import Random
 
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.vote_ids import read_archived_set
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -21,7 +22,13 @@ from tallynet.protocol.messages.tallying import (
     FragmentsRequest,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import Admissions, CellState, VoteId
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    CellState,
+    VoteId,
+    compute_closed_set_checksum,
+)
+from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 
@@ -98,6 +105,10 @@ class VoteStore:
                 self._unsaved.append(fragment)
         self._on_change()
 
+    def discard_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> None:
+        """Make room for another copy of a corrupt fragment. Its row on the disk stays."""
+        del self.fragments[voter, vote_id][fragment_index]
+
     def save_fragments(self) -> None:
         """Write the new fragments as one row."""
         if self._unsaved:
@@ -112,9 +123,10 @@ class VoteStore:
 
     def get_closed_set(self, cell_index: int) -> Admissions | None:
         if cell_index not in self._closed_sets:
-            if (row := self._disk.read_row(self._build_key(cell_index))) is None:
+            closed_set = self._read_closed_set(cell_index)
+            if closed_set is None or self._contradicts_decision(cell_index, closed_set):
                 return None
-            self._closed_sets[cell_index] = decode_value(row, Admissions)
+            self._closed_sets[cell_index] = closed_set
         return self._closed_sets[cell_index]
 
     def add_closed_set(self, cell_index: int, closed_set: Admissions) -> None:
@@ -166,7 +178,9 @@ class VoteStore:
     def handle_closed_set_reply(self, sender: int, reply: ClosedSetReply) -> None:
         if (fetch := self._fetches.get(reply.cell_index)) is None:
             return
-        if reply.closed_set is None:
+        if reply.closed_set is None or self._contradicts_decision(
+            reply.cell_index, reply.closed_set
+        ):
             fetch.handle_refusal(sender)
             return
         cell = self.epoch.layout.cells[reply.cell_index]
@@ -196,6 +210,22 @@ class VoteStore:
             lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
             lambda: self.report_loss(ClosedSetLost(height, cell.index)),
+        )
+
+    def _read_closed_set(self, cell_index: int) -> Admissions | None:
+        cells = self.epoch.layout.cells
+        if (row := self._disk.read_row(self._build_key(cell_index))) is not None:
+            return decode_value(row, Admissions)
+        if self.epoch.round_number < self._history.first_retained_round and cell_index < len(cells):
+            return read_archived_set(self._disk, self.epoch.height, cells[cell_index])
+        return None
+
+    def _contradicts_decision(self, cell_index: int, closed_set: Admissions) -> bool:
+        if self.epoch.height == self._history.height:
+            return False
+        outcome = self._history.get_decision(self.epoch.height).outcome
+        return isinstance(outcome, Final) and (
+            outcome.closed_set_checksums[cell_index] != compute_closed_set_checksum(closed_set)
         )
 
     def _build_key(self, cell_index: int) -> Key:

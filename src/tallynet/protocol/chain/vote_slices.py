@@ -1,0 +1,38 @@
+"""Checks slices against the id of their vote. The codec and the erasure code have no checksum."""
+
+import contextlib
+from collections.abc import Mapping, Sequence
+
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.erasure import decode_fragments
+from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
+
+
+def decode_vote(codec: VectorCodec, slices: Sequence[bytes], vote_id: VoteId) -> Vector | None:
+    """Return None unless `slices` encode the vector that `vote_id` names."""
+    try:
+        vector = codec.decode_slices(slices)
+    except DecodeError:
+        return None
+    return vector if get_vote_id(compute_vector_digest(vector)) == vote_id else None
+
+
+def rebuild_slices(
+    codec: VectorCodec, cell: Cell, fragments: Mapping[int, bytes], vote_id: VoteId
+) -> list[bytes] | None:
+    """Return the vote's slices, if enough `fragments` are here and at most one is corrupt.
+
+    The first try takes the lowest indices. Each further one leaves out another run of them.
+    """
+    indices, count = sorted(fragments), cell.slice_count
+    if len(indices) < count:
+        return None
+    for start in range(0, len(indices), len(indices) - count or count):
+        chosen = {index: fragments[index] for index in (indices * 2)[start : start + count]}
+        with contextlib.suppress(DecodeError):
+            slices = decode_fragments(chosen, count, len(cell.holders))
+            if decode_vote(codec, slices, vote_id) is not None:
+                return slices
+    return None

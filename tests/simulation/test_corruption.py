@@ -1,0 +1,135 @@
+"""Corrupt slices are lost fragments, and never change a tally. The simulator checks each result."""
+
+import pytest
+from msgspec.structs import replace
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.messages.dispersal import Fragment, StoreFragments, Upload
+from tallynet.protocol.records.cell_log import Admissions, get_vote_id
+from tallynet.protocol.records.serialization import decode_value, encode_value
+from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
+from tallynet.tally.codec import VectorCodec
+from tests.simulation.support import (
+    PROBE_COUNT,
+    admit_votes,
+    deliver_message,
+    list_abort_reasons,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+PEERS = range(8)
+VOTE = [3] * PROBE_COUNT
+
+
+def rewrite_rows(simulation, peer, table, height, row_type, alter):
+    """Change rows on the disk of `peer` as if their checksums had been computed afterwards."""
+    simulation.stop_peers([peer])
+    storage = simulation.nodes[peer].storage
+    rows = {
+        Key(table, height, name): encode_value(alter(decode_value(row, row_type)))
+        for name, row in storage.read_rows(table, height).items()
+    }
+    assert rows
+    storage.apply_batch(WriteBatch(rows, {}))
+    start_peers(simulation, [peer])
+
+
+@pytest.mark.parametrize("is_voter_running", [True, False])
+@pytest.mark.parametrize("corrupt_indices", [[0], [0, 4]])  # fragment 4 is the first parity
+def test_undecodable_slice_is_restored(corrupt_indices, is_voter_running):
+    simulation = start_network(len(PEERS))
+    holders = simulation.chain.epoch.layout.cells[0].holders
+    voter = holders[-1]
+    simulation.clients[voter].set_vector(1, VOTE)
+    for index in corrupt_indices:  # a stored fragment is never replaced
+        fragment = Fragment(voter, get_vote_id(hash_integers(VOTE)), index, b"\xff" * 20)
+        deliver_message(simulation, voter, holders[index], StoreFragments(2, [fragment]))
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([] if is_voter_running else [voter])
+
+    final_round = run_round(simulation, holders[:-1])
+
+    assert len(final_round.counted) == len(PEERS)
+    assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
+    assert not list_abort_reasons(simulation)
+    read_tally(simulation, holders[1], 1)
+
+
+@pytest.mark.parametrize("payload", [b"\xff" * 20, b"\0\0\0"])  # the latter decodes to abstentions
+def test_delegate_refuses_an_upload_that_is_not_the_vote(payload):
+    members = [build_member(index, accepts_inbound=index > 0) for index in PEERS]
+    simulation = start_network(members, straggler_timeout_seconds=5)
+
+    def corrupt_uploads(process, destination, frame):
+        for index, message in enumerate(frame):
+            if process.index == 0 and isinstance(message, Upload):
+                frame[index] = replace(message, slices=[payload] * len(message.slices))
+
+    simulation.hooks.on_send.insert(0, corrupt_uploads)
+    for _ in range(2):
+        assert sorted(run_round(simulation, PEERS).counted) == list(PEERS[1:])
+    assert simulation.count_marks()[Mark.UPLOAD_REFUSED] >= 2
+    assert not list_abort_reasons(simulation)
+
+    simulation.hooks.on_send.remove(corrupt_uploads)
+    assert len(run_round(simulation, PEERS).counted) == len(PEERS)
+
+
+def test_vote_that_its_voter_encodes_wrongly_costs_one_attempt(monkeypatch):
+    simulation = start_network(len(PEERS), straggler_timeout_seconds=5)
+    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
+    with monkeypatch.context() as patch:
+        patch.setattr(VectorCodec, "encode_slices", lambda _, __, count: [b"\xff"] * count)
+        patch.setattr("tallynet.protocol.roles.voter.uploader.is_worth_batching", lambda _: False)
+        admit_votes(simulation, [voter])
+    others = [peer for peer in PEERS if peer != voter]
+
+    assert sorted(run_round(simulation, others).counted) == others
+    assert len(list_abort_reasons(simulation)) == 1
+
+
+@pytest.mark.parametrize("settings", [{}, {"holders_per_cell": 4, "gather_radix": 2}])
+@pytest.mark.parametrize("probes", [range(PROBE_COUNT), range(1, 2), range(PROBE_COUNT - 1, 12)])
+def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
+    simulation = start_network(len(PEERS), Timing(repair_interval_seconds=1e6), **settings)
+    cell = simulation.chain.epoch.layout.cells[0]
+    run_round(simulation, PEERS)
+    client = simulation.clients[cell.holders[1]]
+    client.read_tally(1, probes)
+    simulation.wait_for_answers(10)
+    simulation.scheduler.advance_time(60)  # every peer forgets its outputs
+
+    def clear_slices(fragments):  # a packed slice of zeros is valid, and abstains on each probe
+        return [item._replace(data=bytes(len(item.data))) for item in fragments]
+
+    rewrite_rows(simulation, cell.holders[0], Table.FRAGMENT, 2, list[Fragment], clear_slices)
+    client.read_tally(1, probes)
+    simulation.scheduler.advance_time(30)
+
+    assert client.is_waiting
+    assert simulation.count_marks()[Mark.TALLY_DIGEST_MISMATCH]
+
+
+def test_closed_set_that_contradicts_the_decision_is_fetched_again():
+    simulation = start_network(len(PEERS))
+    holder = simulation.chain.epoch.layout.cells[0].holders[0]
+    run_round(simulation, PEERS)
+    simulation.scheduler.advance_time(3)
+    rewrite_rows(
+        simulation,
+        holder,
+        Table.CLOSED_SET,
+        2,
+        Admissions,
+        lambda votes: dict([*votes.items()][1:]),
+    )
+
+    read_tally(simulation, holder, 1)
+
+    assert simulation.count_marks()[Mark.CLOSED_SET_FETCHED]

@@ -1,0 +1,104 @@
+"""A repeated vote gets an answer that agrees with the tally, whatever its peer has forgotten."""
+
+import numpy as np
+import pytest
+
+from tallynet.protocol.interface import VoteState
+from tallynet.protocol.messages.dispersal import Admission
+from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.simulation.reference import hash_integers
+from tests.simulation.support import (
+    PROBE_COUNT,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+PEERS = range(8)
+FIRST, SECOND, THIRD = ([value] * PROBE_COUNT for value in range(3))
+
+
+def start_with_voter(**settings):
+    """Return a simulation, and a peer without a leading role that votes `FIRST` in round 1."""
+    simulation = start_network(len(PEERS), **settings)
+    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
+    simulation.clients[voter].set_vector(1, FIRST)
+    return simulation, voter
+
+
+def poll_vote(simulation, voter, values):
+    process = simulation.nodes[voter].process
+    vote = Vote(np.array(values, np.int32), hash_integers(values))
+    result = process.peer.submit_vote(1, vote, process.clock.read_time())
+    simulation.promises.check_vote_result(process, 1, vote, result)
+    process.request_flush()
+    return result.state
+
+
+def wait_for_answer(simulation, voter, values):
+    def has_answer():
+        return poll_vote(simulation, voter, values) not in (
+            VoteState.PENDING,
+            VoteState.CATCHING_UP,
+        )
+
+    simulation.wait_until(has_answer, TIMEOUT_SECONDS, "the answer")
+    return poll_vote(simulation, voter, values)
+
+
+@pytest.mark.parametrize("fault", ["lost_admission", "wipe"])
+def test_counted_vote_is_acknowledged_past_the_retention(fault):
+    simulation, voter = start_with_voter(retained_round_count=1, holders_per_cell=4)
+    simulation.network.lost_types = {Admission} if fault == "lost_admission" else set()
+    run_round(simulation, PEERS)
+    simulation.clients[voter].cancel_requests()
+    simulation.network.lost_types = set()
+    for _ in range(3):
+        run_round(simulation, PEERS)
+    simulation.scheduler.advance_time(60)
+    if fault == "wipe":
+        simulation.wipe_peer(voter)
+        start_peers(simulation, [voter])
+
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+    simulation.scheduler.advance_time(1)
+    simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+    simulation.cut_off_peers([voter])  # it has stored what it learned
+    assert poll_vote(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("is_wipe", [True, False])
+def test_vector_from_before_a_lost_disk_is_not_refused_and_then_counted(is_wipe):
+    simulation, voter = start_with_voter()
+    snapshot = simulation.nodes[voter].storage.copy_contents()
+    admit_votes(simulation, [voter])
+    if is_wipe:
+        simulation.wipe_peer(voter)
+    else:
+        simulation.nodes[voter].replace_storage(snapshot)
+    start_peers(simulation, [voter])
+
+    assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+    assert poll_vote(simulation, voter, FIRST) is not VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    run_round(simulation, [peer for peer in PEERS if peer != voter])
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+
+def test_second_vector_is_refused_in_the_open_round_also_after_a_restart():
+    simulation, voter = start_with_voter()
+    assert poll_vote(simulation, voter, FIRST) is VoteState.PENDING
+    assert poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+
+    assert wait_for_answer(simulation, voter, THIRD) is VoteState.ALREADY_VOTED
+    assert simulation.last_final_round == 0
