@@ -45,6 +45,11 @@ def is_split_history(scenario: Scenario) -> bool:
     return is_odd_size and list(scenario.fault_weights) == [Fault.SPLIT_HISTORY]
 
 
+def has_slow_disks(scenario: Scenario) -> bool:
+    is_small = 3 <= len(scenario.genesis.members) <= 5
+    return is_small and scenario.max_sync_seconds >= 100 * scenario.max_latency_seconds
+
+
 def has_duels(scenario: Scenario) -> bool:
     return Fault.DUEL in scenario.fault_weights and len(scenario.fault_weights) <= 4
 
@@ -78,7 +83,7 @@ SEEDED_BUGS = {
         ],
     ),
     "vote_is_acknowledged_before_fsync": SeededBug(
-        {"durability"}, [Patch(Voter.submit_vote, " and self._is_synced", "")]
+        {"durability"}, [Patch(Voter.submit_vote, " and self._is_synced", "")], has_slow_disks
     ),
     "vote_is_acknowledged_before_commit": SeededBug(
         {"durability"},
