@@ -75,6 +75,22 @@ async def test_idle_connections_are_replaced_when_the_local_address_is_gone(monk
     ]
 
 
+@run_async
+async def test_heartbeats_do_not_keep_the_monitor_running(monkeypatch):
+    monkeypatch.setattr(path_monitor, "ACTIVE_SECONDS", 0.1)
+    phone, servers = await start_phone_and_servers()
+    await wait_until(lambda: not phone.transport._monitor._is_active.is_set())
+    results = iter([False])
+    monkeypatch.setattr(path_monitor, "is_local_address", lambda _: next(results, True))
+    phone.transport.send_frame(0, b"x", is_heartbeat=True)
+    await asyncio.sleep(0.1)
+    assert not phone.reconnections
+
+    monkeypatch.setattr(path_monitor, "ACTIVE_SECONDS", 1_000)
+    phone.transport.send_frame(0, b"x")
+    await assert_reconnected(phone, servers)
+
+
 @needs_linux
 @run_async
 async def test_one_stalled_connection_replaces_the_silent_ones_too(monkeypatch):

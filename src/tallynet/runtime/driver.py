@@ -17,6 +17,7 @@ from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
 from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.contacts import ping_contacts
@@ -177,8 +178,9 @@ class Driver:
         for peer, message in effects.messages:
             messages_by_peer[peer].append(message)
         for peer, messages in messages_by_peer.items():
+            is_heartbeat = len(messages) == 1 and type(messages[0]) is Heartbeat
             for frame in encode_frames(messages):
-                self.transport.send_frame(peer, frame)
+                self.transport.send_frame(peer, frame, is_heartbeat)
         for peer in effects.connections:
             self.transport.connect_peer(peer)
         self._apply_removals()

@@ -1,11 +1,13 @@
 """Finds the connections of an outbound-only peer that a change of address has broken.
 
 Such a change breaks all of them at once, and resets none. No other peer can dial this one, so it
-must notice before the others suspect it. The monitor sends nothing while TCP has no loss.
+must notice before the others suspect it. The monitor sends nothing while TCP has no loss,
+and it does not wake an idle phone: an unanswered heartbeat is followed by pings, which start it.
 """
 
 import asyncio
 import random
+import time
 from collections.abc import Awaitable, Callable
 
 from tallynet.runtime.connection import Connection
@@ -16,6 +18,9 @@ from tallynet.runtime.hosts import is_local_address
 STALLED_TIMEOUT_COUNT = 3
 # A connection with an acknowledgement this recent has survived whatever broke the stalled one.
 RECENT_ACKNOWLEDGEMENT_SECONDS = 1.0
+# Checks go on for this long after a frame was sent. A peer that is being waited for answers a ping
+# every 2 s, and one that is waiting repeats its requests at least every 8 s.
+ACTIVE_SECONDS = 10.0
 
 
 class PathMonitor:
@@ -28,9 +33,18 @@ class PathMonitor:
         self._list_connections = list_connections
         self._can_connect = can_connect
         self._replace_connections = replace_connections
+        self._is_active = asyncio.Event()
+        self.extend_checks()
+
+    def extend_checks(self) -> None:
+        self._end_time = time.monotonic() + ACTIVE_SECONDS
+        self._is_active.set()
 
     async def check_periodically(self, interval_seconds: float) -> None:
-        while True:
+        while await self._is_active.wait():
+            if time.monotonic() > self._end_time:
+                self._is_active.clear()
+                continue
             await asyncio.sleep(interval_seconds)
             self._check_local_addresses()
             await self._check_stalled_connection()

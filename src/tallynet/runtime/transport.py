@@ -98,6 +98,7 @@ class Transport:
         self._next_dial_time = -math.inf
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
         self._dialer = Dialer([], is_source_required=True)
+        self._monitor: PathMonitor | None = None
         self._monitor_task: asyncio.Task[None] | None = None
         self._server: asyncio.Server | None = None
         self._eviction_timer: asyncio.TimerHandle | None = None
@@ -120,7 +121,7 @@ class Transport:
                 f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
             ) from error
         if not member.accepts_inbound:
-            monitor = PathMonitor(
+            self._monitor = monitor = PathMonitor(
                 self._list_connections, self._can_connect, self._replace_connections
             )
             self._monitor_task = start_background_task(
@@ -157,13 +158,15 @@ class Transport:
             if not (link.established or link.answered):
                 self._start_dial(link)
 
-    def send_frame(self, peer: int, frame: bytes) -> None:
+    def send_frame(self, peer: int, frame: bytes, is_heartbeat: bool = False) -> None:
         """Send `frame`, which is not empty, after all earlier frames to `peer`.
 
         A large frame is dropped if an equal one is still in transit.
         """
         if self._is_suspended or (peer not in self._links and self._is_dialling_delayed()):
             return
+        if self._monitor is not None and not is_heartbeat:
+            self._monitor.extend_checks()
         self._unsent_bytes_bound += len(frame) + LENGTH_BYTES + TAG_BYTES
         link = self._links.get(peer) or self._ensure_link(peer)
         link.last_use_time = time.monotonic()
