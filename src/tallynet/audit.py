@@ -240,7 +240,9 @@ def _check_tally(tally: Tally, record: RoundRecord, settings: Settings) -> None:
     part_digests = [tally.select_rows(*rows).compute_digest() for rows in pairwise(boundaries)]
     if (digest := compute_tally_digest(part_digests, radix).hex()) != record.tally_digest:
         raise MismatchError("tally", f"it has digest {digest}; expected {record.tally_digest}")
-    row_sums = np.diff(np.concatenate([[0], tally.counts.cumsum()])[tally.row_offsets])
+    row_sums = np.diff(
+        np.concatenate([[0], tally.counts.cumsum(dtype=np.int64)])[tally.row_offsets]
+    )
     if row_sums[probe := row_sums.argmax()] > len(record.participants):
         raise MismatchError(
             "tally",

@@ -173,7 +173,9 @@ class Task(BaseTask):
         """
         if self.rotation_count == 0:
             return np.arange(self.probe_count)
-        positions = (round_number - 1) * self.rotation_count + np.arange(self.probe_count)
+        positions = (round_number - 1) * self.rotation_count + np.arange(
+            self.probe_count, dtype=np.int64
+        )
         # A golden-ratio stride spreads the new probes evenly over the slices of the tally.
         stride = round(0.618 * self.probe_count)
         while math.gcd(stride, self.probe_count) != 1:

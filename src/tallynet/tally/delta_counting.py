@@ -22,7 +22,7 @@ def count_deltas(
     row_count, order = len(labels), ranking.sort_probes(labels)
     # A vote has the key `row * class_count + class`, an unsigned integer of 32 or 64 bits.
     key_type = np.min_scalar_type(max(row_count * ranking.class_count, 2**16))
-    row_keys = (np.arange(row_count + 1) * ranking.class_count).astype(key_type)
+    row_keys = np.arange(row_count + 1, dtype=key_type) * ranking.class_count
     sorted_row_keys = row_keys.take(order)
     match_counts, key_arrays = np.full(row_count, len(messages)), []
     byte_count, probe_count = sum(map(len, messages)), len(messages) * row_count

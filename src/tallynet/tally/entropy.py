@@ -32,6 +32,7 @@ from tallynet.tally.vector import (
     DecodeError,
     IntegerArray,
     Integers,
+    cast_indices,
     check_limit,
     compute_boundaries,
     compute_lengths,
@@ -91,6 +92,7 @@ def decode_streams(messages: Sequence[bytes], stream_count: int) -> list[Stream]
     # A suffix has at least k bits. This also keeps the 32-bit sums of widths from overflowing.
     if np.count_nonzero((lengths * parameters).sum(axis=0) > 8 * suffix_sizes):
         raise DecodeError("a message is shorter than its streams")
+    lengths, prefix_sizes = cast_indices(lengths), cast_indices(prefix_sizes)
     prefix_starts = starts + header_sizes
 
     widths = _read_prefixes(data, prefix_starts, prefix_sizes, lengths)
@@ -175,7 +177,7 @@ def _read_prefixes(
     ones = unpack_bitmap(b"".join([data[start:stop] for start, stop in ranges])).nonzero()[0]
     origins = 8 * compute_boundaries(sizes)
     boundaries, local_starts = ones.searchsorted(origins), compute_boundaries(lengths)
-    if np.count_nonzero(compute_lengths(boundaries) != local_starts[-1]):
+    if np.count_nonzero(compute_lengths(boundaries) != lengths.sum(axis=0, dtype=np.int64)):
         raise DecodeError("a message's number of prefixes does not match its header")
     ones = ones.astype(np.int32)
     prefixes = compute_gaps(ones, boundaries, origins)

@@ -139,7 +139,7 @@ def merge_tallies(tallies: Sequence[Tally]) -> Tally:
     if len(tallies) == 1:
         return tallies[0]
     start, stop = ranges.pop()
-    row_keys = np.arange(stop - start + 1) << _INT32_BITS
+    row_keys = np.arange(stop - start + 1, dtype=np.int64) << _INT32_BITS
     keys = np.concatenate([row_keys[:-1].repeat(t.row_lengths) | t.classes for t in tallies])
     # The stable sort merges the runs that are already sorted.
     order = keys.argsort(kind="stable")

@@ -11,6 +11,7 @@ from tallynet.tally.vector import (
     IntegerArray,
     Integers,
     Vector,
+    cast_indices,
     check_limit,
     find_run_boundaries,
 )
@@ -53,7 +54,7 @@ class ClassRanking:
     def get_classes(self, ranks: Integers) -> Vector:
         """Return the classes of decoded `ranks`; raise DecodeError if a rank does not exist."""
         check_limit(ranks, self.rank_count)
-        classes = self._differences_by_rank.take(ranks, mode="clip")
+        classes = self._differences_by_rank.take(cast_indices(ranks), mode="clip")
         classes += ranks
         return classes
 
@@ -76,4 +77,4 @@ def sort_indices(keys: Integers, limit: int, part_boundaries: Sequence[int] = ()
     for start, stop in pairwise(part_boundaries or (0, len(pairs))):
         pairs[start:stop].sort()
     pairs &= (1 << index_width) - 1
-    return pairs.astype(np.int64, copy=False)
+    return cast_indices(pairs)

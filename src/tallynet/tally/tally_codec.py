@@ -34,6 +34,7 @@ from tallynet.tally.vector import (
     ABSTAIN,
     DecodeError,
     Integers,
+    cast_indices,
     check_limit,
     compute_boundaries,
     compute_lengths,
@@ -101,7 +102,7 @@ def decode_tally(
     check_limit(excess_counts, voter_count)
 
     columns = keys // (row_count or 1)
-    rows = codec.ranking.sort_probes(labels).take(keys - columns * row_count)
+    rows = codec.ranking.sort_probes(labels).take(cast_indices(keys - columns * row_count))
     match_count = keys.searchsorted(row_count)
     classes = np.concatenate(
         [labels.take(rows[:match_count]), codec.ranking.get_classes(columns[match_count:] - 1)]
@@ -109,12 +110,12 @@ def decode_tally(
     if np.count_nonzero(classes[:match_count] == ABSTAIN):
         raise DecodeError("an entry refers to the reference label of a probe that has none")
 
-    keys = rows * codec.class_count + classes
+    keys = np.multiply(rows, codec.class_count, dtype=np.int64) + classes
     order = keys.argsort()
     keys = keys.take(order)
     if np.count_nonzero(keys[1:] == keys[:-1]):
         raise DecodeError("a row has two entries of the same class")
-    row_offsets = keys.searchsorted(np.arange(row_count + 1) * codec.class_count)
+    row_offsets = keys.searchsorted(np.arange(row_count + 1, dtype=np.int64) * codec.class_count)
     counts = excess_counts.take(order) + 1
     totals = compute_lengths(compute_boundaries(counts).take(row_offsets))
     if np.count_nonzero(totals > voter_count):

@@ -72,6 +72,15 @@ def split_range(start: int, stop: int, part_count: int) -> list[int]:
     return [start + (stop - start) * index // part_count for index in range(part_count + 1)]
 
 
+def cast_indices(values: Integers) -> IntegerArray:
+    """Return `values`, which fit 31 bits, in the type that `take` and `repeat` need.
+
+    That type is also NumPy's default, and has 32 bits on a 32-bit platform. So every value that is
+    not an index or a length, such as a sort key, must be created as int64.
+    """
+    return values.astype(np.intp, copy=False)
+
+
 def find_run_boundaries(values: Integers, forced_boundaries: Sequence[int] = ()) -> IntegerArray:
     """Return the index at which each run of equal `values` starts, followed by `len(values)`.
 

@@ -165,7 +165,7 @@ def _compute_strata(registry: Registry, ranks: NDArray[np.int64]) -> NDArray[np.
     """Return a key by peer index that orders the peers by rank, and then by cohort."""
     cohorts = [member.cohort for member in registry.members.values()]
     numbers = {cohort: number for number, cohort in enumerate(sorted(set(cohorts)))}
-    strata = ranks * len(numbers)
+    strata = ranks.astype(np.int64) * len(numbers)
     strata[list(registry.members)] += [numbers[cohort] for cohort in cohorts]
     return strata
 
