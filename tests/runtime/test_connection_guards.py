@@ -102,11 +102,67 @@ async def test_removal_closes_the_connection_and_revokes_the_key(caplog):
     receiver, sender = await start_pair()
     await exchange_frame(sender, receiver)
     receiver.removed = frozenset([1])
-    receiver.transport.disconnect_removed_peers()
+    receiver.transport.disconnect_revoked_peers()
     await wait_until(lambda: sender.failures)
     sender.failures.clear()
     receiver.frames.clear()
     await assert_refused(sender, receiver, caplog, "peer 1 was removed")
+
+
+@run_async
+async def test_removal_is_shown_only_to_the_removed_key(caplog):
+    network = create_network(2)
+    receiver = await start_endpoint(network, 0)
+    receiver.removed = frozenset([1])
+    sender = await start_endpoint(network, 1, private_key=generate_peer_key().private_key)
+    await assert_refused(sender, receiver, caplog, "not that of peer 1")
+    assert sender.transport.exclusion is None
+
+
+@run_async
+async def test_replaced_process_that_dials_again_is_a_duplicate(caplog):
+    network = create_network(2, outbound_only=[1])
+    receiver = await start_endpoint(network, 0)
+    older, newer = [await start_endpoint(network, 1) for _ in range(2)]
+    await exchange_frame(older, receiver)
+    await exchange_frame(newer, receiver)
+    await wait_until(lambda: older.failures)
+    assert not [record for record in caplog.records if record.msg == "duplicate_key"]
+
+    older.transport.send_frame(0, b"x")
+    await wait_until(lambda: older.transport.exclusion == "duplicate_key")
+    assert [r.fields for r in caplog.records if r.msg == "duplicate_key"] == [{"remote": 1}]
+    await exchange_frame(receiver, newer)
+    assert (newer.failures, newer.transport.exclusion) == ([], None)
+
+
+@run_async
+async def test_late_handshake_of_an_exited_process_does_not_replace_its_successor():
+    network = create_network(2, outbound_only=[1])
+    receiver = await start_endpoint(network, 0)
+    exited, successor = [await start_endpoint(network, 1) for _ in range(2)]
+    delays = iter([0, 0, 0.3])  # the request, the response and the confirmation
+    exited.members[0] = await Proxy(receiver.members[0], lambda: next(delays, 0)).start()
+    exited.transport.connect_peer(0)
+    await wait_until(lambda: exited.transport.counters.handshakes)
+    await exchange_frame(successor, receiver)
+    await wait_until(lambda: exited.failures or successor.failures)
+    assert not successor.failures
+
+
+@run_async
+async def test_second_certificate_of_an_index_loses_its_connection_and_is_told_why():
+    network = create_network(1)
+    receiver = await start_endpoint(network, 0)
+    arguments = (network, network.operator_key.private_key, network.genesis.compute_digest())
+    first, second = await start_joiner(*arguments), await start_joiner(*arguments)
+    await exchange_frame(second, receiver)
+    receiver.members[7] = first.transport.authenticator.member
+    receiver.transport.disconnect_revoked_peers()
+    await wait_until(lambda: second.failures)
+    second.transport.send_frame(0, b"x")
+    await wait_until(lambda: second.transport.exclusion == "duplicate_index")
+    await exchange_frame(first, receiver)
 
 
 @pytest.mark.parametrize(("delay_seconds", "is_dialling"), [(1_000, False), (0, True)])
@@ -115,10 +171,10 @@ async def test_removed_peer_delays_its_dials_and_still_answers(delay_seconds, is
     network = create_network(3)
     informed, uninformed = await start_pair(network)
     informed.removed = frozenset([2])
-    removed = await start_endpoint(network, 2, removed_dial_delay_seconds=delay_seconds)
+    removed = await start_endpoint(network, 2, excluded_dial_delay_seconds=delay_seconds)
     removed.transport.send_frame(0, b"x")
     await wait_until(lambda: removed.failures)
-    assert removed.transport.is_removed
+    assert removed.transport.exclusion == "removed"
 
     removed.transport.connect_peer(0)
     removed.transport.send_frame(0, b"x")
@@ -138,7 +194,7 @@ async def test_refusal_without_the_order_of_the_operator_removes_no_peer(monkeyp
     sender.transport.send_frame(0, b"x")
     await wait_until(lambda: sender.failures)
 
-    assert not sender.transport.is_removed
+    assert sender.transport.exclusion is None
     receiver.removed = frozenset()
     await exchange_frame(sender, receiver)
 

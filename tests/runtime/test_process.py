@@ -1,6 +1,7 @@
 """Start, stop and recovery of a real peer process."""
 
 import asyncio
+import contextlib
 import json
 import resource
 import shutil
@@ -215,6 +216,23 @@ def test_removed_peer_reports_its_removal_even_after_losing_its_disk(prepare_net
 
     peers[2].kill()  # an endpoint that has missed the removal takes its address
     check_silence()
+
+
+def test_one_of_two_processes_with_one_key_falls_silent_and_says_so(prepare_network):
+    _, peers = prepare_network(4, outbound_only=[3])
+    start_peers(peers)
+    original = peers[3]
+    config = msgspec.structs.replace(original.config, api_port=support.reserve_test_ports(1)[0])
+    copy = PeerProcess(shutil.copytree(original.path, original.path.with_name("copy")), config)
+    (copy.path / "peer.json").write_bytes(msgspec.json.encode(config))
+    with contextlib.ExitStack() as stack:
+        stack.callback(copy.kill)
+        copy.start()
+        (silent,) = wait_until(lambda: [p for p in (original, copy) if p.has_logged("duplicate")])
+        wait_until(lambda: silent.get_status()["cause"] == "duplicate_key")
+        assert silent.get_status()["state"] == "catching_up"
+        assert b"tallynet_connections 0" in silent.get_resource("/metrics").body
+        wait_until(lambda: any(peer.has_logged("duplicate_key") for peer in peers[:3]))
 
 
 def test_peer_imports_no_heavy_package():

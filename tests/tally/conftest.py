@@ -34,7 +34,7 @@ def votes(generator: np.random.Generator, codec: VectorCodec) -> Vector:
         generator.integers(codec.class_count, size=shape),
     ]
     choices = generator.choice(4, shape, p=generator.dirichlet([0.4] * 4))
-    return np.choose(choices, sources).astype(np.int32)
+    return np.choose(choices.astype(np.intp), sources).astype(np.int32)
 
 
 @pytest.fixture

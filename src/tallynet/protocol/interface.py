@@ -84,6 +84,8 @@ class VoteResult(Struct, frozen=True):
 Cause = Literal[
     "storage_failing",
     "removed",
+    "duplicate_key",
+    "duplicate_index",
     "diverged",  # the peers around this one have another chain of decisions
     "not_registered",
     "isolated",

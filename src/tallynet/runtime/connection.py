@@ -14,18 +14,19 @@ has processed every frame.
 import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol, cast
+from typing import NoReturn, Protocol, cast
 
 from noise.connection import NoiseConnection
 
-from tallynet.protocol.genesis import Member
+from tallynet.protocol.genesis import Member, Removal
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_RECORD_BYTES, FrameCipher, encode_record
 from tallynet.runtime.handshake import (
     PREAMBLE_BYTES,
     Authenticator,
-    RemovedError,
+    ExcludedError,
+    Exclusion,
     Response,
     WireError,
     describe_refusal,
@@ -64,7 +65,7 @@ class ConnectionOwner(Protocol):
     def handle_accept(self, connection: "Connection") -> None: ...
 
     def handle_request(self, connection: "Connection") -> None:
-        """The request is authorized. The owner calls `connection.send_response`, now or later."""
+        """The key is authorized. The owner calls `send_response` or `refuse_request`."""
 
     def handle_established(self, connection: "Connection") -> None: ...
 
@@ -75,8 +76,8 @@ class ConnectionOwner(Protocol):
 
     def handle_close_request(self, connection: "Connection") -> None: ...
 
-    def handle_own_removal(self) -> None:
-        """A dial was refused with proof that this peer is removed. `handle_end` follows."""
+    def handle_exclusion(self, exclusion: Exclusion) -> None:
+        """A dial was refused for a reason that applies to all dials. `handle_end` follows."""
 
     def handle_end(self, connection: "Connection", failure: str | None) -> None:
         """The last event, unless the owner aborts. `failure` is None after a graceful close."""
@@ -89,6 +90,7 @@ class Connection(asyncio.Protocol):
     def __init__(self, owner: ConnectionOwner) -> None:
         self.peer = -1  # of an inbound connection: unknown until its request has arrived
         self.remote_link_id = b""
+        self.remote_public_key = b""
         self.local_address = ""  # set on an outbound connection
         self.is_connected = False
         self.is_closing = False
@@ -109,7 +111,7 @@ class Connection(asyncio.Protocol):
         self._has_ended = False
 
     def dial_peer(self, remote: Member, link_id: bytes, dialer: Dialer) -> None:
-        self.peer = remote.index
+        self.peer, self.remote_public_key = remote.index, remote.public_key
         self._request = (remote, link_id)
         self._handle_record = self._handle_response
         self._dial_task = start_background_task(self._open_stream(remote, dialer))
@@ -118,6 +120,10 @@ class Connection(asyncio.Protocol):
         self._write_handshake_record(write_response(self._noise, Response(link_id)))
         self._finish_handshake()
         self._handle_record = self._handle_confirmation
+
+    def refuse_request(self, refusal: str | Removal) -> NoReturn:
+        self._write_handshake_record(write_response(self._noise, Response(b"", refusal)))
+        raise WireError(describe_refusal(refusal))
 
     def send_frame(self, frame: bytes) -> None:
         assert self._cipher is not None
@@ -228,10 +234,10 @@ class Connection(asyncio.Protocol):
             raise
 
     def _handle_request(self, message: bytes) -> None:
-        self._noise, request, refusal = self._owner.authenticator.read_request(message)
-        if refusal:
-            self._write_handshake_record(write_response(self._noise, Response(b"", refusal)))
-            raise WireError(describe_refusal(refusal))
+        authenticator = self._owner.authenticator
+        self._noise, request, self.remote_public_key = authenticator.read_request(message)
+        if refusal := authenticator.find_refusal(request, self.remote_public_key):
+            self.refuse_request(refusal)
         self.peer, self.remote_link_id = request.peer, request.link_id
         self._handle_record = _reject_record
         self._owner.handle_request(self)
@@ -239,8 +245,8 @@ class Connection(asyncio.Protocol):
     def _handle_response(self, message: bytes) -> None:
         try:
             response = self._owner.authenticator.read_response(self._noise, message)
-        except RemovedError:
-            self._owner.handle_own_removal()
+        except ExcludedError as error:
+            self._owner.handle_exclusion(error.exclusion)
             raise
         self.remote_link_id = response.link_id
         self._finish_handshake()

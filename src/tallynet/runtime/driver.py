@@ -19,11 +19,12 @@ from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, enc
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.contacts import ping_contacts
 from tallynet.runtime.database import StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
-from tallynet.runtime.handshake import Authenticator, WireError
+from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
@@ -76,8 +77,8 @@ class Driver:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = float("inf")
         self._progress = asyncio.Event()
-        self._removed_count = 0
-        self._is_removed = False
+        self._registry: Registry | None = None  # the last one that the transport has applied
+        self._exclusion: Exclusion | None = None
         self._lacked_quorum = False
         self._logged_conflict = (NO_PEERS, False)
         self._logged_state: tuple[bool, int] | None = None
@@ -106,11 +107,11 @@ class Driver:
             self._loop.call_soon(self._flush_effects)
 
     def get_status(self) -> Status:
-        """A peer that is removed or cannot write has no connections, so it may be behind."""
+        """A peer that is excluded or cannot write has no connections, so it may be behind."""
         status = self.peer.get_status()
         cause: Cause
-        if self._is_removed:
-            cause, reason = "removed", "this peer was removed from the network"
+        if self._exclusion is not None:
+            cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]
         elif self.storage_error is not None:
             cause, reason = "storage_failing", f"this peer cannot write: {self.storage_error}"
         else:
@@ -127,7 +128,7 @@ class Driver:
             pass
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:
-        if self.transport.is_removed:  # its height stays behind, and must reassure no other peer
+        if self.transport.exclusion:  # its height stays behind, and must reassure no other peer
             return
         try:
             messages = decode_messages(frame)
@@ -183,7 +184,7 @@ class Driver:
                 self.transport.send_frame(peer, frame, is_heartbeat)
         for peer in effects.connections:
             self.transport.connect_peer(peer)
-        self._apply_removals()
+        self._apply_exclusions()
         self._deadline = effects.deadline
         if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
             self._start_timer()
@@ -192,14 +193,24 @@ class Driver:
             self._progress.clear()
             self._handle_state_change()
 
-    def _apply_removals(self) -> None:
-        removed, index = self.peer.registry.removed, self.directory.config.member.index
-        if len(removed) != self._removed_count:
-            self._removed_count = len(removed)
-            self.transport.disconnect_removed_peers()
-        if not self._is_removed and (self.transport.is_removed or index in removed):
-            self._is_removed = True
+    def _apply_exclusions(self) -> None:
+        transport, member = self.transport, self.directory.config.member
+        exclusion = transport.exclusion
+        if (registry := self.peer.registry) is not self._registry:
+            self._registry = registry
+            transport.disconnect_revoked_peers()
+            if transport.authenticator.is_revoked(member.index, member.public_key):
+                exclusion = "removed" if member.index in registry.removed else "duplicate_index"
+        if exclusion is None or self._exclusion is not None:
+            return
+        self._exclusion = exclusion
+        if exclusion == "removed":
             log_warning("removed_from_network")
+            return
+        log_warning(exclusion, reason=EXCLUSION_REASONS[exclusion])
+        transport.suspend_traffic()
+        # The other process may be gone by then. This one lacks its promises, so it must restart.
+        self._loop.call_later(transport.limits.excluded_dial_delay_seconds, self.stop)
 
     def _start_timer(self) -> None:
         if self._timer is not None:
@@ -239,7 +250,8 @@ class Driver:
         self.storage_error = reason
         if reason is None:
             log_info("storage_recovered")
-            self.transport.resume_traffic()
+            if self._exclusion in (None, "removed"):
+                self.transport.resume_traffic()
         else:
             log_warning("storage_unavailable", reason=reason)
             # Otherwise this peer would answer pings, and keep roles that it cannot perform.

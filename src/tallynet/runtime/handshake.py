@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Callable, Mapping
-from typing import Protocol, TypeVar
+from typing import Literal, Protocol, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -20,13 +20,25 @@ _PREAMBLE = struct.Struct(">4sH8sII")
 PREAMBLE_BYTES = _PREAMBLE.size
 _MAGIC = b"TALY"
 
+Exclusion = Literal["removed", "duplicate_key", "duplicate_index"]
+# The last two are also the refusals on the wire. A removal needs the operator's signature instead.
+EXCLUSION_REASONS: dict[Exclusion, str] = {
+    "removed": "this peer was removed from the network",
+    "duplicate_key": "another process runs with the same key",
+    "duplicate_index": "this index was issued twice, and the network has registered the other key",
+}
+
 
 class WireError(Exception):
     """The remote side is incompatible, is not authorized, or has sent invalid data."""
 
 
-class RemovedError(WireError):
-    """The remote side has shown the operator's order that removes this peer."""
+class ExcludedError(WireError):
+    """The remote side has refused this process for a reason that applies to every connection."""
+
+    def __init__(self, message: str, exclusion: Exclusion) -> None:
+        super().__init__(message)
+        self.exclusion: Exclusion = exclusion
 
 
 class Membership(Protocol):
@@ -76,6 +88,7 @@ class Authenticator:
         self._read_removal = read_removal
         self._private_key = private_key
         self._operator_public_key = genesis.operator_public_key
+        self._first_members = genesis.members
         self._genesis_digest = genesis.compute_digest()
         settings = genesis.settings
         self.preamble = _PREAMBLE.pack(
@@ -105,30 +118,50 @@ class Authenticator:
             raise WireError(f"the public key of peer {remote.index} is invalid") from error
         return noise, bytes(message)
 
-    def read_request(self, message: bytes) -> tuple[NoiseConnection, Request, str | Removal]:
-        """Start a handshake as the responder.
-
-        Return its state, the request, and the reason to refuse it, which is empty if there is none.
-        """
+    def read_request(self, message: bytes) -> tuple[NoiseConnection, Request, bytes]:
+        """Start a handshake as the responder. Return its state, the request and the remote key."""
         noise = self._create_noise()
         noise.set_as_responder()
         noise.start_handshake()
         request = _read_payload(noise, message, Request)
-        public_key = noise.noise_protocol.handshake_state.rs.public_bytes
-        return noise, request, self._find_refusal(request, public_key)
+        return noise, request, noise.noise_protocol.handshake_state.rs.public_bytes
+
+    def find_refusal(self, request: Request, public_key: bytes) -> str | Removal:
+        """Return "" to accept. Only the holder of an enrolled key learns about the registry."""
+        peer, membership = request.peer, self.get_membership()
+        member = membership.members.get(peer)
+        is_registered_key = member is not None and member.public_key == public_key
+        if not (is_registered_key or self._is_enrolled(request.identity, public_key)):
+            return f"the key is not that of peer {peer}"
+        if peer == self.member.index:
+            return f"both sides are peer {peer}"
+        if peer in membership.removed:
+            return self._read_removal(peer)
+        return "" if member is None or is_registered_key else EXCLUSION_REASONS["duplicate_index"]
+
+    def is_revoked(self, peer: int, public_key: bytes) -> bool:
+        """Return whether the registry has changed so that it excludes a key that was accepted."""
+        membership = self.get_membership()
+        member = membership.members.get(peer)
+        has_other_key = member is not None and member.public_key != public_key
+        return has_other_key or peer in membership.removed
 
     def read_response(self, noise: NoiseConnection, message: bytes) -> Response:
         """Raise `WireError` for a refusal. Without the operator's signature, it removes no peer."""
         response = _read_payload(noise, message, Response)
         if not (refusal := response.refusal):
             return response
-        is_removed = (
+        message_text = f"refused by the remote peer: {describe_refusal(refusal)}"
+        if (
             isinstance(refusal, Removal)
             and refusal.index == self.member.index
             and verify_change(refusal, self._operator_public_key, self._genesis_digest)
-        )
-        error_type = RemovedError if is_removed else WireError
-        raise error_type(f"refused by the remote peer: {describe_refusal(refusal)}")
+        ):
+            raise ExcludedError(message_text, "removed")
+        for exclusion in ("duplicate_key", "duplicate_index"):
+            if refusal == EXCLUSION_REASONS[exclusion]:
+                raise ExcludedError(message_text, exclusion)
+        raise WireError(message_text)
 
     def _create_noise(self) -> NoiseConnection:
         noise = NoiseConnection.from_name(NOISE_PROTOCOL_NAME)
@@ -136,19 +169,13 @@ class Authenticator:
         noise.set_keypair_from_private_bytes(Keypair.STATIC, self._private_key)
         return noise
 
-    def _find_refusal(self, request: Request, public_key: bytes) -> str | Removal:
-        peer, membership = request.peer, self.get_membership()
-        if peer == self.member.index:
-            return f"both sides are peer {peer}"
-        if peer in membership.removed:
-            return self._read_removal(peer)
-        if (member := membership.members.get(peer)) is None:
-            if isinstance(request.identity, int) or not verify_change(
-                request.identity, self._operator_public_key, self._genesis_digest
-            ):
-                return f"peer {peer} is not registered and has no valid certificate"
-            member = request.identity
-        return "" if member.public_key == public_key else f"the key is not that of peer {peer}"
+    def _is_enrolled(self, identity: int | Member, public_key: bytes) -> bool:
+        if isinstance(identity, int):
+            members = self._first_members
+            return 0 <= identity < len(members) and members[identity].public_key == public_key
+        return identity.public_key == public_key and verify_change(
+            identity, self._operator_public_key, self._genesis_digest
+        )
 
 
 def write_response(noise: NoiseConnection, response: Response) -> bytes:

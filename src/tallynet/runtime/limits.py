@@ -18,7 +18,8 @@ class TransportLimits:
     path_check_seconds: float = 1.0
     # How long a removed peer dials no one after a refusal. It does not stop for good, because
     # peers that have missed the removal may need its answer to repeat that decision.
-    removed_dial_delay_seconds: float = 600.0
+    # A process that shares its key with another one is silent for as long, and then starts again.
+    excluded_dial_delay_seconds: float = 600.0
     queued_bytes_per_peer: int = 64 * 2**20
     # Above this sum of all send queues, the peers with the longest ones are disconnected.
     total_queued_bytes: int = 256 * 2**20

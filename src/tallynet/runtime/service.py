@@ -61,7 +61,7 @@ async def serve_until_cancelled(
     while True:
         try:
             with contextlib.closing(storage):
-                return await _serve_storage(directory, storage, report_start)
+                await _serve_storage(directory, storage, report_start)
         except (DatabaseDamagedError, StorageUnavailableError) as error:
             # The next `Peer` has a new seed and only what the disk holds, like a new process.
             log_warning("storage_unavailable", reason=str(error))
@@ -84,7 +84,7 @@ async def _reopen_storage(
 async def _serve_storage(
     directory: PeerDirectory, storage: Storage, report_start: Callable[[], None]
 ) -> None:
-    """Run one `Peer` until it fails or this task is cancelled."""
+    """Run one `Peer` until it stops, fails or this task is cancelled."""
     config, driver = directory.config, Driver(directory, storage)
 
     def handle_loop_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

@@ -6,6 +6,9 @@ packet reordering establishes both connections, each side keeps sending on its f
 
 A second connection can also mean that the remote side has lost the first. The link id in the
 handshake distinguishes the two cases: a peer draws a new one whenever its connections fail.
+
+A link id starts with the id of its process. A process whose connection another one has replaced has
+normally exited. If it dials again, two processes share a key, and it is told to fall silent.
 """
 
 import asyncio
@@ -21,7 +24,7 @@ from tallynet.protocol.genesis import Member
 from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
-from tallynet.runtime.handshake import Authenticator
+from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
@@ -29,11 +32,13 @@ from tallynet.runtime.path_monitor import PathMonitor
 from tallynet.runtime.tasks import start_background_task
 
 LISTEN_BACKLOG = 1_024
+_ID_BYTES = 4  # of each half of a link id
+_REPLACED_PROCESS_COUNT = 8  # remembered for each link
 _UNDIALABLE = "the peer is not connected and cannot be dialled"
 
 
-def _generate_link_id() -> bytes:
-    return os.urandom(8)
+def _get_process_id(connection: Connection) -> bytes:
+    return connection.remote_link_id[:_ID_BYTES]
 
 
 @dataclass(slots=True)
@@ -41,7 +46,7 @@ class _Link:
     """All connections with one remote peer."""
 
     peer: int
-    link_id: bytes = field(default_factory=_generate_link_id)
+    link_id: bytes
     established: list[Connection] = field(default_factory=list)  # the first one carries our frames
     dial: Connection | None = None
     answered: list[Connection] = field(default_factory=list)  # inbound, not confirmed yet
@@ -50,6 +55,7 @@ class _Link:
     queued_bytes: int = 0
     last_use_time: float = field(default_factory=time.monotonic)
     has_lost_frames: bool = False  # possibly, on a connection that is being replaced
+    replaced_process_ids: tuple[bytes, ...] = ()
 
     def count_unsent_bytes(self) -> int:
         return self.queued_bytes + (
@@ -82,7 +88,8 @@ class Transport:
         self.authenticator = authenticator
         self.limits = limits
         self.counters = TrafficCounters()
-        self.is_removed = False  # another peer has proved that this one is
+        self.exclusion: Exclusion | None = None  # as another peer has reported it
+        self._process_id = os.urandom(_ID_BYTES)
         self._deliver_frame = deliver_frame
         self._report_failure = report_failure
         self._report_reconnection = report_reconnection
@@ -186,9 +193,13 @@ class Transport:
                 _Link.count_unsent_bytes, limit, "send queue"
             )
 
-    def disconnect_removed_peers(self) -> None:
-        for peer in self._links.keys() & self.authenticator.get_membership().removed:
-            self._delete_link(self._links[peer])
+    def disconnect_revoked_peers(self) -> None:
+        """Apply a change of the registry."""
+        for link in list(self._links.values()):
+            connections = (*link.established, *link.answered, *link.deferred, link.dial)
+            keys = {connection.remote_public_key for connection in connections if connection}
+            if any(self.authenticator.is_revoked(link.peer, key) for key in keys):
+                self._delete_link(link)
 
     def handle_accept(self, connection: Connection) -> None:
         if self._is_suspended:
@@ -202,6 +213,9 @@ class Transport:
 
     def handle_request(self, connection: Connection) -> None:
         link = self._ensure_link(connection.peer)
+        if _get_process_id(connection) in link.replaced_process_ids:
+            log_warning("duplicate_key", remote=link.peer)
+            connection.refuse_request(EXCLUSION_REASONS["duplicate_key"])
         has_priority = self.authenticator.member.index < link.peer
         if has_priority and link.dial is not None and link.dial.is_connected:
             link.deferred.append(connection)
@@ -218,6 +232,7 @@ class Transport:
             link.answered.remove(connection)
             del self._inbound_handshakes[connection]
             self._abort_dial(link)
+        self._record_process(link, _get_process_id(connection))
         if link.established and link.established[0].remote_link_id != connection.remote_link_id:
             self._abort_established(link)  # the remote side has lost them; it is not a failure
             link.has_lost_frames = True
@@ -242,9 +257,9 @@ class Transport:
                 _Link.count_incomplete_frame_bytes, limit, "incomplete frame"
             )
 
-    def handle_own_removal(self) -> None:
-        self.is_removed = True
-        self._next_dial_time = time.monotonic() + self.limits.removed_dial_delay_seconds
+    def handle_exclusion(self, exclusion: Exclusion) -> None:
+        self.exclusion = exclusion
+        self._next_dial_time = time.monotonic() + self.limits.excluded_dial_delay_seconds
 
     def handle_close_request(self, connection: Connection) -> None:
         self._close_link(self._links[connection.peer])
@@ -268,9 +283,23 @@ class Transport:
                 connections.remove(connection)
         self._advance_link(link)
 
+    def _generate_link_id(self) -> bytes:
+        return self._process_id + os.urandom(_ID_BYTES)
+
+    def _record_process(self, link: _Link, process_id: bytes) -> None:
+        """Make `process_id` the current process of the remote peer."""
+        # The late confirmation of a process that has exited must not replace its successor.
+        for connection in [c for c in link.answered if _get_process_id(c) != process_id]:
+            connection.abort()
+            link.answered.remove(connection)
+            del self._inbound_handshakes[connection]
+        known_ids = (*map(_get_process_id, link.established[:1]), *link.replaced_process_ids)
+        replaced_ids = tuple(known_id for known_id in known_ids if known_id != process_id)
+        link.replaced_process_ids = replaced_ids[:_REPLACED_PROCESS_COUNT]
+
     def _ensure_link(self, peer: int) -> _Link:
         if peer not in self._links:
-            self._links[peer] = _Link(peer)
+            self._links[peer] = _Link(peer, self._generate_link_id())
         return self._links[peer]
 
     def _is_dialling_delayed(self) -> bool:
@@ -305,7 +334,7 @@ class Transport:
         for peer in {connection.peer for connection in connections}:
             link = self._links[peer]
             self._abort_established(link)
-            link.link_id, link.has_lost_frames = _generate_link_id(), True
+            link.link_id, link.has_lost_frames = self._generate_link_id(), True
             self._start_dial(link)
             self._advance_link(link)
 
@@ -363,7 +392,7 @@ class Transport:
         self._abort_established(link)
         link.queue.clear()
         link.queued_bytes = 0
-        link.link_id = _generate_link_id()
+        link.link_id = self._generate_link_id()
         self._answer_deferred(link)
         self._advance_link(link)
         self.counters.failures += 1

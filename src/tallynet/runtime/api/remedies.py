@@ -10,6 +10,8 @@ REMEDIES: Mapping[Cause, str] = {
     "storage_failing": "Free space on this peer's disk, or repair it; the peer then resumes.",
     "removed": "Stop this peer. To return, its device makes a new membership request.",
     "diverged": "To follow their chain, stop this peer and move its state directory away.",
+    "duplicate_key": "Stop the other copy, and restart this one. Each device needs its own key.",
+    "duplicate_index": "Stop this peer, and make a new membership request.",
     "not_registered": "Keep this peer running and connected; a quorum must be online to add it.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
     "no_quorum": "Start or reconnect the missing peers; removing them needs a quorum too.",
