@@ -1,22 +1,19 @@
-"""Measure the sizes and CPU times of tallynet.tally on the votes of the acceptance workloads.
-
-Usage: python benchmarks/codec.py HARNESS_DIRECTORY [--workloads keyboard ...] [--rounds 1 2 5]
+"""Measure the sizes and CPU times of tallynet.tally on the votes of the harness's workloads.
 
 Sizes are payload bytes. Times are medians of CPU time. Before each call the caches are evicted, as
 they are in a peer that runs it once a round; --warm omits that.
 """
 
 import argparse
-import importlib
 import statistics
-import sys
 import time
 from collections.abc import Callable
 from itertools import pairwise
-from pathlib import Path
 
 import numpy as np
 
+from benchmarks.harness.workload import ALL_PROBES
+from benchmarks.workloads import load_workload
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import decode_fragments, encode_fragments
 from tallynet.tally.histogram import count_votes, merge_tallies
@@ -27,7 +24,7 @@ PROBE_COUNT, CLASS_COUNT = 50_000, 32_000
 PEER_COUNT, CELL_COUNT = 1_000, 8
 SLICE_COUNT, FRAGMENT_COUNT, TALLY_ROW_COUNT = 48, 96, 350
 EVICTION_BYTES = 2**26
-WORKLOADS = ["keyboard", "trained", "random_votes", "close"]
+WORKLOADS = ["keyboard", "trained", "random_votes", "mass_dropout"]
 
 
 def measure_microseconds(function: Callable[[], object], is_warm: bool) -> float:
@@ -38,12 +35,6 @@ def measure_microseconds(function: Callable[[], object], is_warm: bool) -> float
         function()
         durations.append(time.thread_time() - start)
     return statistics.median(durations) * 1e6
-
-
-def load_generator(name: str, seed: int) -> Callable[[int, Vector | None], Vector]:
-    if name == "close":
-        return importlib.import_module("_generators").build_close_vote_generator(PEER_COUNT, seed)
-    return importlib.import_module(name).build_workload(PEER_COUNT, seed).generate_votes
 
 
 def measure_round(
@@ -108,19 +99,17 @@ def measure_round(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("harness_directory", type=Path)
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=WORKLOADS)
     parser.add_argument("--rounds", nargs="+", type=int, default=[1, 2, 5])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--warm", action="store_true")
     arguments = parser.parse_args()
-    sys.path += [str(arguments.harness_directory), str(arguments.harness_directory / "workloads")]
 
     columns = {}
     for name in arguments.workloads:
-        generate_votes, reference = load_generator(name, arguments.seed), None
+        workload, reference = load_workload(name, PEER_COUNT, arguments.seed), None
         for round_number in range(1, max(arguments.rounds) + 1):
-            votes = generate_votes(round_number, reference)
+            votes = workload.generate_votes(round_number, range(PEER_COUNT), ALL_PROBES)
             parts = np.array_split(votes, SLICE_COUNT, axis=1)
             labels = np.concatenate([count_votes(part, 0).compute_labels() for part in parts])
             if round_number in arguments.rounds:

@@ -1,26 +1,32 @@
 """Run many rounds over emulated links while one peer is away, then time that peer's catch-up.
 
-Run it as root, with the Python of the environment under test. It prints one JSON line for each
-sample of memory, file descriptors and disk, and one for the catch-up. KB is 1,000 bytes.
+It needs root, and prints one JSON line for each sample of memory, file descriptors and disk, and
+one for each step of the catch-up. KB is 1,000 bytes.
 """
 
 import argparse
+import asyncio
 import contextlib
 import json
 import sqlite3
 import statistics
-import sys
 import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import psutil
 
+from benchmarks.harness.cluster import Addresses, PeerEntry, create_cluster, load_peers
+from benchmarks.harness.emulator import EmulatedNetwork, enter_network_namespace
+from benchmarks.harness.processes import Processes
+from benchmarks.harness.recorder import Recorder
+from benchmarks.harness.run import DEFAULT_EXECUTABLE
+from benchmarks.harness.workload import ALL_PROBES, Workload
+from benchmarks.workloads.calm import build_trained
 from tallynet.client import Client, ClientError
 from tallynet.protocol.interface import Table
 from tallynet.runtime.database import DATABASE_NAME
@@ -44,16 +50,18 @@ def wait_until(condition: Callable[[], bool]) -> None:
     raise TimeoutError(f"the condition is false after {TIMEOUT_SECONDS:g} s")
 
 
-def create_client(peer: Any) -> Client:
+def create_client(peer: PeerEntry) -> Client:
     return Client(peer.api_url, peer.api_token)
 
 
-def is_ready(peer: Any) -> bool:
+def is_ready(peer: PeerEntry) -> bool:
     return create_client(peer).get_status().state == "ready"
 
 
-def run_round(peers: list[Any], round_number: int, votes: Vector) -> Vector:
-    def submit_vote(peer: Any) -> Vector:
+def run_round(peers: list[PeerEntry], round_number: int, workload: Workload) -> None:
+    votes = workload.generate_votes(round_number, range(workload.peer_count), ALL_PROBES)
+
+    def submit_vote(peer: PeerEntry) -> Vector:
         client = create_client(peer)
         client.submit_vote(round_number, votes[peer.index], TIMEOUT_SECONDS)
         return client.get_labels(round_number, TIMEOUT_SECONDS)
@@ -62,11 +70,10 @@ def run_round(peers: list[Any], round_number: int, votes: Vector) -> Vector:
         labels, *others = executor.map(submit_vote, peers)
     if not all(np.array_equal(labels, other) for other in others):
         raise SystemExit(f"the peers serve different labels in round {round_number}")
-    return labels
 
 
-def measure_peer(peer: Any) -> dict[str, float]:
-    process, state_path = psutil.Process(peer.pid), peer.directory / "state"
+def measure_peer(processes: Processes, peer: PeerEntry) -> dict[str, float]:
+    process, state_path = psutil.Process(processes.peers[peer.index].pid), peer.directory / "state"
     query = "SELECT kind, sum(length(value)) FROM entries GROUP BY kind"
     uri = f"{(state_path / DATABASE_NAME).as_uri()}?mode=ro"
     with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
@@ -83,9 +90,9 @@ def measure_peer(peer: Any) -> dict[str, float]:
     }
 
 
-def print_sample(peers: list[Any], round_number: int) -> None:
+def print_sample(processes: Processes, peers: list[PeerEntry], round_number: int) -> None:
     time.sleep(SETTLE_SECONDS)
-    samples = list(map(measure_peer, peers))
+    samples = [measure_peer(processes, peer) for peer in peers]
     columns = {name: [sample[name] for sample in samples] for name in samples[0]}
     print_record(
         round=round_number,
@@ -94,7 +101,9 @@ def print_sample(peers: list[Any], round_number: int) -> None:
     )
 
 
-def measure_catch_up(cluster: Any, network: Any, peer: Any, last_round: int) -> None:
+def measure_catch_up(
+    processes: Processes, network: EmulatedNetwork, peer: PeerEntry, last_round: int
+) -> None:
     """The peer has round 1. Times count from the start of its process."""
     client, start_time = create_client(peer), time.monotonic()
     start_bytes = network.read_counters()["received_bytes"][peer.index]
@@ -104,7 +113,7 @@ def measure_catch_up(cluster: Any, network: Any, peer: Any, last_round: int) -> 
         seconds = round(time.monotonic() - start_time, 1)
         print_record(catch_up=step, seconds=seconds, received_kb=round(byte_count / 1e3))
 
-    cluster.start_peer(peer)
+    processes.start_process(processes.peers[peer.index])
     wait_until(partial(is_ready, peer))
     print_step("ready")
     client.get_labels(last_round, TIMEOUT_SECONDS)
@@ -114,28 +123,29 @@ def measure_catch_up(cluster: Any, network: Any, peer: Any, last_round: int) -> 
     print_step("all_labels")
 
 
-def run_rounds(cluster: Any, network: Any, workload: Any, arguments: argparse.Namespace) -> None:
-    for peer in cluster.peers:
-        cluster.start_peer(peer)
-    for peer in cluster.peers:
+def run_rounds(
+    processes: Processes, network: EmulatedNetwork, workload: Workload, options: argparse.Namespace
+) -> None:
+    peers = list(processes.entries.values())
+    asyncio.run(processes.start_peers(processes.peers))
+    for peer in peers:
         wait_until(partial(is_ready, peer))
-    labels = run_round(cluster.peers, 1, workload.generate_votes(1, None))
-    print_sample(cluster.peers, 1)
-    absent_peer = min(cluster.peers, key=lambda peer: workload.links[peer.index].downlink_kbps)
-    peers = [peer for peer in cluster.peers if peer is not absent_peer]
-    cluster.kill_peer(absent_peer)
-    wait_until(lambda: cluster.reap_peer(absent_peer) is not None)
-    last_round = 1 + arguments.rounds
+    run_round(peers, 1, workload)
+    print_sample(processes, peers, 1)
+    absent_peer = min(peers, key=lambda peer: workload.links[peer.index].downlink_kbps)
+    peers.remove(absent_peer)
+    processes.kill_peers([absent_peer.index])
+    asyncio.run(processes.wait_for_exit(processes.peers[absent_peer.index]))
+    last_round = 1 + options.rounds
     for round_number in range(2, last_round + 1):
-        labels = run_round(peers, round_number, workload.generate_votes(round_number, labels))
-        if round_number % arguments.sample_interval == 0:
-            print_sample(peers, round_number)
-    measure_catch_up(cluster, network, absent_peer, last_round)
+        run_round(peers, round_number, workload)
+        if round_number % options.sample_interval == 0:
+            print_sample(processes, peers, round_number)
+    measure_catch_up(processes, network, absent_peer, last_round)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--harness", type=Path, required=True, help="the directory of run.py")
     parser.add_argument("--peers", type=int, default=20, help="not counting the absent peer")
     parser.add_argument("--rounds", type=int, default=500, help="that the absent peer misses")
     parser.add_argument("--sample-interval", type=int, default=50, help="in rounds")
@@ -145,21 +155,18 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    sys.path[:0] = [str(arguments.harness), str(arguments.harness / "workloads")]
-    from cluster import Cluster
-    from network import EmulatedNetwork, enter_network_namespace
-    from trained import build_workload
-
     enter_network_namespace()
-
-    workload = build_workload(arguments.peers + 1, arguments.seed)
-    executable = str(Path(sys.executable).with_name("tallynet"))
-    with (
-        tempfile.TemporaryDirectory(prefix="endurance-") as directory,
-        EmulatedNetwork(workload.links) as network,
-        Cluster(executable, Path(directory), workload, network.get_host) as cluster,
-    ):
-        run_rounds(cluster, network, workload, arguments)
+    workload = build_trained(arguments.peers + 1, arguments.seed)
+    with tempfile.TemporaryDirectory() as name, EmulatedNetwork(workload.links) as network:
+        directory = Path(name)
+        create_cluster(DEFAULT_EXECUTABLE, directory / "cluster", workload, Addresses())
+        entries = load_peers(directory / "cluster", range(workload.peer_count))
+        recorder = Recorder(directory, "endurance")
+        processes = Processes(DEFAULT_EXECUTABLE, directory, entries, (), recorder)
+        try:
+            run_rounds(processes, network, workload, arguments)
+        finally:
+            processes.kill_all()
 
 
 if __name__ == "__main__":

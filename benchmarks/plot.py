@@ -1,6 +1,10 @@
-"""Plot time and bytes against the peer count, from the `keyboard` lines of speed.py's output.
+"""Print the table of a results file of `benchmarks.compare`, and draw its plots.
 
-A point is the median over rounds 3 to 6 of all runs; its bar spans the best and the worst round.
+performance-latency.png     the distribution of the time to labels, in `live_fleet` and its control
+performance-time.png        p99 by peer count, if `keyboard` has run at two sizes or more
+performance-bytes.png       likewise for the bytes
+
+The plots have the steady rounds of all runs. A bar spans the best and the worst round.
 """
 
 import argparse
@@ -8,95 +12,109 @@ import json
 import statistics
 from collections import defaultdict
 from pathlib import Path
-from typing import Any, NamedTuple
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import NullLocator, StrMethodFormatter
 
-STEADY_ROUNDS = slice(2, 6)
-SYSTEM_COLORS = {"tallynet": "#0072b2", "flower": "#d55e00", "bare": "#555555"}
+from benchmarks.harness.figures import Summary
+from benchmarks.results_table import FIRST_STEADY_ROUND, format_table
 
-Record = dict[str, Any]
-
-
-class Series(NamedTuple):
-    system: str
-    figure_name: str
-    label: str
-    line_style: str = "-"
-
-
-TIME_SERIES = (
-    Series("tallynet", "p99_s", "tallynet, no server"),
-    Series("flower", "p99_s", "Flower"),
-    Series("bare", "p99_s", "bare server"),
-)
+COLORS = {"tallynet": "#0072b2", "flower": "#d55e00", "bare_server": "#555555"}
+OTHER_COLOR = "#009e73"
+LATENCY_STYLES = {"live_fleet": ("", "-"), "live_fleet_control": (", no dropouts", "--")}
+# label, field, figure, unit, line style
+TIME_SERIES = (("", "after_start_seconds", "p99", 1, "-"),)
 BYTE_SERIES = (
-    Series("tallynet", "max_up_kb", "tallynet: worst peer's upload", "--"),
-    Series("tallynet", "up_kb", "tallynet: mean upload"),
-    Series("tallynet", "thin_up_kb", "tallynet: thin peers' mean upload", ":"),
-    Series("flower", "server_down_kb", "Flower: server's download", "--"),
-    Series("flower", "up_kb", "Flower: mean upload"),
-    Series("bare", "server_down_kb", "bare server: server's download", ":"),
-    Series("bare", "up_kb", "bare server: mean upload", "-."),
+    (": mean upload", "sent_bytes", "mean", 1e3, "-"),
+    (": worst peer's upload", "sent_bytes", "max", 1e3, ":"),
+    (": server's download", "received_bytes", "server", 1e3, "--"),
 )
 
 
-def draw_series(axes: Axes, records: list[Record], series: Series) -> None:
-    values = defaultdict(list)
-    for record in records:
-        if record["system"] == series.system:
-            values[record["peers"]] += record[series.figure_name][STEADY_ROUNDS]
-    peer_counts, color = sorted(values), SYSTEM_COLORS[series.system]
-    medians, minima, maxima = (
-        [aggregate(values[count]) for count in peer_counts]
-        for aggregate in (statistics.median, min, max)
+def list_steady_rounds(runs: list[Summary], **fields: object) -> list[Summary]:
+    selected = (run for run in runs if fields.items() <= run.items())
+    return [entry for run in selected for entry in run["rounds"][FIRST_STEADY_ROUND - 1 :]]
+
+
+def list_systems(runs: list[Summary]) -> list[tuple[str, str, str]]:
+    """Return the name, the label and the color of each system."""
+    names = dict.fromkeys(run["system"] for run in runs)
+    labels = {"flower": "Flower", "bare_server": "bare server"}
+    return [(name, labels.get(name, name), COLORS.get(name, OTHER_COLOR)) for name in names]
+
+
+def create_axes(**options: object) -> Axes:
+    axes = Figure(figsize=(8.5, 4), layout="constrained").add_subplot(**options)
+    axes.grid(alpha=0.3)
+    return axes
+
+
+def save_plot(axes: Axes, path: Path) -> None:
+    axes.figure.legend(loc="outside right upper", frameon=False, handlelength=3.5)
+    axes.figure.savefig(path, dpi=110)
+
+
+def plot_latency(runs: list[Summary], path: Path) -> None:
+    peer_count = max(run["peer_count"] for run in runs)
+    axes = create_axes(
+        xlabel="time from the last submit to the labels, s",
+        ylabel=f"share of {peer_count:,} peers, over all rounds",
     )
-    axes.plot(peer_counts, medians, series.line_style, marker="o", color=color, label=series.label)
-    axes.vlines(peer_counts, minima, maxima, color=color)
+    for system, label, color in list_systems(runs):
+        for workload, (suffix, style) in LATENCY_STYLES.items():
+            rounds = list_steady_rounds(
+                runs, system=system, workload=workload, peer_count=peer_count
+            )
+            if times := [time for entry in rounds for time in entry["after_submit_quantiles"]]:
+                axes.ecdf(times, color=color, linestyle=style, label=label + suffix)
+    axes.set_xlim(left=0)
+    save_plot(axes, path)
 
 
-def save_plot(
-    path: Path, records: list[Record], all_series: tuple[Series, ...], label: str, scale: str
-) -> None:
-    figure = Figure(figsize=(8.5, 4), layout="constrained")
-    axes = figure.add_subplot(xlabel="peers", ylabel=label, xscale="log", yscale=scale)
-    for series in all_series:
-        draw_series(axes, records, series)
-    axes.set_xticks(sorted({record["peers"] for record in records}))
+def plot_scaling(runs: list[Summary], path: Path, all_series: tuple, **options: str) -> None:
+    axes = create_axes(xlabel="peers", xscale="log", **options)
+    peer_counts = sorted({run["peer_count"] for run in runs})
+    for system, label, color in list_systems(runs):
+        for suffix, field, figure, unit, style in all_series:
+            values = defaultdict(list)
+            for count in peer_counts:
+                for entry in list_steady_rounds(runs, system=system, peer_count=count):
+                    is_client = figure == "max" and "server" in entry[field]
+                    if figure in entry[field] and not is_client:
+                        values[count].append(entry[field][figure] / unit)
+            if values:
+                counts, samples = list(values), list(values.values())
+                medians = list(map(statistics.median, samples))
+                axes.plot(counts, medians, style, marker="o", color=color, label=label + suffix)
+                axes.vlines(counts, list(map(min, samples)), list(map(max, samples)), color=color)
+    axes.set_xticks(peer_counts)
     axes.xaxis.set_minor_locator(NullLocator())
     for axis in (axes.xaxis, axes.yaxis):
         axis.set_major_formatter(StrMethodFormatter("{x:,g}"))
-    if scale == "linear":
+    if "yscale" not in options:
         axes.set_ylim(bottom=0)
-    axes.grid(alpha=0.3)
-    figure.legend(loc="outside right upper", frameon=False, handlelength=3.5)
-    figure.savefig(path, dpi=110)
+    save_plot(axes, path)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("results_file", type=Path)
-    parser.add_argument("output_directory", type=Path)
-    parser.add_argument(
-        "--commit", nargs="+", default=[None], help="the tallynet runs, as given to speed.py"
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    arguments = parser.parse_args()
-    records = [
-        record
-        for record in map(json.loads, arguments.results_file.read_text().splitlines())
-        if record["workload"] == "keyboard"
-        and record["passed"]
-        and record["valid"]
-        and (record["system"] != "tallynet" or record["commit"] in arguments.commit)
-    ]
-    if not any(record["system"] == "tallynet" for record in records):
-        parser.error(f"results_file has no passed keyboard run with --commit {arguments.commit}")
-    time_path = arguments.output_directory / "performance-time.png"
-    save_plot(time_path, records, TIME_SERIES, "p99 time to labels, s", "linear")
-    bytes_path = arguments.output_directory / "performance-bytes.png"
-    save_plot(bytes_path, records, BYTE_SERIES, "KB per round", "log")
+    parser.add_argument("results_file", type=Path)
+    parser.add_argument("output_directory", type=Path, nargs="?", help="default: no plots")
+    options = parser.parse_args()
+    runs = list(map(json.loads, options.results_file.read_text().splitlines()))
+    print(format_table(runs))
+    if (directory := options.output_directory) is None:
+        return
+    if live_runs := [run for run in runs if run["workload"] in LATENCY_STYLES]:
+        plot_latency(live_runs, directory / "performance-latency.png")
+    calm_runs = [run for run in runs if run["workload"] == "keyboard"]
+    if len({run["peer_count"] for run in calm_runs}) > 1:
+        time_path, bytes_path = (directory / f"performance-{n}.png" for n in ("time", "bytes"))
+        plot_scaling(calm_runs, time_path, TIME_SERIES, ylabel="p99 time to labels, s")
+        plot_scaling(calm_runs, bytes_path, BYTE_SERIES, ylabel="KB per round", yscale="log")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,45 @@
+"""Check the merged histories of all hosts, and print the figures. The last line is JSON.
+
+The exit status is 1 if a rule is violated.
+"""
+
+import argparse
+import json
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+from benchmarks.harness.checks import availability, membership, safety, votes
+from benchmarks.harness.history import History, load_history
+from benchmarks.harness.summary import build_summary, format_summary
+
+RULE_MODULES = (safety, votes, membership, availability)
+EXAMPLES_PER_RULE = 5
+
+
+def find_violations(history: History) -> dict[str, list[str]]:
+    """Return the evidence for each violated rule."""
+    violations = defaultdict(list)
+    for module in RULE_MODULES:
+        for check in module.CHECKS:
+            for rule, evidence in check(history):
+                violations[rule].append(evidence)
+    return dict(violations)
+
+
+def print_results(history: History) -> bool:
+    violations = find_violations(history)
+    summary = build_summary(history)
+    print(format_summary(summary))
+    for rule, examples in violations.items():
+        print(f"VIOLATION {rule} ({len(examples)})", *examples[:EXAMPLES_PER_RULE], sep="\n  ")
+    print("FAIL" if violations else "PASS")
+    counts = {rule: len(examples) for rule, examples in violations.items()}
+    print(json.dumps({"passed": not violations, "violations": counts, **summary}))
+    return not violations
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history_directory", type=Path, help="with each host's history below it")
+    sys.exit(not print_results(load_history(parser.parse_args().history_directory)))

@@ -1,0 +1,69 @@
+"""Checks of joins and removals, and of the order in which learners train."""
+
+import math
+from collections import defaultdict
+
+from benchmarks.harness.checks.safety import Violations
+from benchmarks.harness.history import History
+from benchmarks.harness.variants import extend_chain
+
+REMOVAL_REASON = "this peer was removed from the network"
+
+
+def check_membership(history: History) -> Violations:
+    joining_peers, leaving_peers = map(history.workload.list_peers, ("join", "remove"))
+    previous_peers = history.first_peers
+    for round_number, record in history.records.items():
+        peers, participants = history.get_registered_peers(round_number), record["participants"]
+        cohorts = record["cohorts"].values()
+        counts = [
+            sum(c[name] for c in cohorts) for name in ("registered_count", "participant_count")
+        ]
+        if [record["registered_count"], *counts] != [len(peers), len(peers), len(participants)]:
+            yield "record_counts_differ", f"round {round_number}: {len(peers)} peers are registered"
+        if unregistered_peers := set(participants) - peers:
+            yield "unregistered_peer_counted", f"round {round_number}: {unregistered_peers}"
+        added_peers, removed_peers = peers - previous_peers, previous_peers - peers
+        if added_peers.difference(joining_peers) or removed_peers.difference(leaving_peers):
+            yield "membership_reverted", f"round {round_number}: {peers ^ previous_peers}"
+        previous_peers = peers
+
+
+def check_changes(history: History) -> Violations:
+    leaving_peers = history.workload.list_peers("remove")
+    expected_peers = set(range(history.workload.peer_count)).difference(leaving_peers)
+    for peer in expected_peers ^ history.get_registered_peers(max(history.records, default=0)):
+        yield "membership_change_missing", f"peer {peer}"
+    last_statuses = {status.peer: status for status in history.select_replies("status")}
+    for peer in last_statuses.keys() & leaving_peers:
+        body = last_statuses[peer].body
+        if (body["state"], body["progress"]["reason"]) != ("catching_up", REMOVAL_REASON):
+            yield "removal_not_reported", last_statuses[peer].describe_request()
+
+
+def check_learners(history: History) -> Violations:
+    """A learner has trained on the final labels of all earlier rounds, once and in order."""
+    chains = {1: ""}  # the state before each round
+    for round_number, record in history.records.items():
+        chains[round_number + 1] = extend_chain(
+            chains.get(round_number, ""), record["labels_digest"]
+        )
+    training_times: dict[tuple[int, int], float] = defaultdict(lambda: math.inf)
+    for training in history.events["training"]:
+        is_final = history.final_times.get(training["round"], math.inf) <= training["time"]
+        labels_digest = history.records.get(training["round"], {}).get("labels_digest")
+        if not is_final or training["digest"] != labels_digest:
+            yield "trained_on_non_final_labels", str(training)
+        if training["previous_chain"] != chains.get(training["round"]):
+            yield "trained_out_of_order", str(training)
+        key = training["round"], training["peer"]
+        training_times[key] = min(training_times[key], training["time"])
+    for (round_number, peer), (vote, *_) in history.submissions.items():
+        is_trained = (
+            round_number == 1 or training_times[round_number - 1, peer] <= vote.request_time
+        )
+        if peer in history.workload.learner_peers and not is_trained:
+            yield "voted_before_training", vote.describe_request()
+
+
+CHECKS = (check_membership, check_changes, check_learners)

@@ -1,0 +1,206 @@
+"""Workloads with large faults. Most have close majorities, so one wrong vote changes labels."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.harness.workload import (
+    Fault,
+    Workload,
+    compute_quorum,
+    generate_mobile_links,
+    shuffle_peers,
+)
+from benchmarks.votes import sampled
+from benchmarks.workloads import calm
+
+HALF, ALL = "half_acknowledged", "all_acknowledged"
+DOWNTIME_SECONDS = 45.0
+RECOVERY_SECONDS = 15.0
+UNTIL_END_SECONDS = 86_400.0  # a fault with a duration is undone before the final reads
+
+
+def _build_close(
+    peer_count: int, seed: int, round_count: int, faults: Sequence[Fault], **fields
+) -> Workload:
+    return Workload(
+        links=generate_mobile_links(peer_count, seed),
+        round_count=round_count,
+        generate_votes=sampled.build_close_votes(seed),
+        faults=faults,
+        **fields,
+    )
+
+
+def _delay_second_round(peer_count: int) -> Callable[[int], NDArray[np.float64]]:
+    """Round 2 starts once the peers that failed in round 1 have recovered."""
+    delay = DOWNTIME_SECONDS + RECOVERY_SECONDS
+    return lambda round_number: np.full(peer_count, delay if round_number == 2 else 0.0)
+
+
+def build_mass_dropout(peer_count: int, seed: int, is_silent: bool = False) -> Workload:
+    """30% are lost once all votes are acknowledged, and return; others half-way, for good."""
+    peers, count = shuffle_peers(peer_count, seed), peer_count * 3 // 10
+    action = "partition" if is_silent else "kill"
+    faults = [
+        Fault(1, action, peers[:count], ALL, duration_seconds=DOWNTIME_SECONDS),
+        Fault(2, action, peers[-count:], HALF),
+    ]
+    submit_times = _delay_second_round(peer_count)
+    return _build_close(peer_count, seed, 3, faults, generate_submit_times=submit_times)
+
+
+def build_partition_heal(peer_count: int, seed: int) -> Workload:
+    """Partitions of 70/30 and 50/50 that heal: from the start, then half-way and at the end."""
+    peers, count = shuffle_peers(peer_count, seed), peer_count * 3 // 10
+    faults = [
+        Fault(1, "partition", peers[:count], duration_seconds=45),
+        Fault(2, "partition", peers[::2], duration_seconds=30),
+        Fault(3, "partition", peers[-count:], HALF, duration_seconds=20),
+        Fault(4, "partition", peers[: peer_count // 2], ALL, duration_seconds=20),
+    ]
+    return _build_close(peer_count, seed, 4, faults, repeat_rate=0.5)
+
+
+def build_split_at_quorum(peer_count: int, seed: int) -> Workload:
+    """Partitions whose larger side is exactly the quorum, so it needs every one of its peers."""
+    peers, quorum = shuffle_peers(peer_count, seed), compute_quorum(peer_count)
+    faults = [
+        Fault(1, "partition", peers[: peer_count - quorum], duration_seconds=DOWNTIME_SECONDS),
+        Fault(2, "partition", peers[quorum:], HALF, duration_seconds=UNTIL_END_SECONDS),
+    ]
+    times = _delay_second_round(peer_count)
+    return _build_close(peer_count, seed, 3, faults, generate_submit_times=times, repeat_rate=0.2)
+
+
+def build_split_below_quorum(peer_count: int, seed: int) -> Workload:
+    """Partitions whose larger side is one peer short, for longer than the straggler timeout."""
+    size = compute_quorum(peer_count) - 1
+    faults = [
+        Fault(number, "partition", shuffle_peers(peer_count, seed + number)[size:], trigger, 0, 40)
+        for number, trigger in enumerate(("start", HALF, ALL), 1)
+    ]
+    return _build_close(peer_count, seed, 3, faults, repeat_rate=0.2)
+
+
+def build_below_quorum(peer_count: int, seed: int) -> Workload:
+    """55% vote at first, or one fewer than the quorum; the rest, or one more, 20 s later."""
+    quorum = compute_quorum(peer_count)
+
+    def generate_submit_times(round_number: int) -> NDArray[np.float64]:
+        peers, times = shuffle_peers(peer_count, seed + round_number), np.full(peer_count, 20.0)
+        if round_number % 2:
+            times[peers[: peer_count * 55 // 100]] = 0
+        else:
+            times[peers[: quorum - 1]], times[peers[quorum:]] = 0, np.nan
+        return times
+
+    fields = {"settings": {"straggler_timeout_seconds": 5}, "repeat_rate": 0.1}
+    return _build_close(
+        peer_count, seed, 2, [], generate_submit_times=generate_submit_times, **fields
+    )
+
+
+def build_cohort_minimum(peer_count: int, seed: int) -> Workload:
+    """A fifth of the peers, which are a required cohort, vote long after the straggler timeout."""
+    is_late = np.arange(peer_count) % 5 == 0
+    return replace(
+        _build_close(peer_count, seed, 2, []),
+        generate_submit_times=lambda _: 15.0 * is_late,
+        cohorts=np.where(is_late, "late", "early").tolist(),
+        settings={"straggler_timeout_seconds": 3, "cohort_minimum_percent": 50},
+    )
+
+
+def build_crash_recovery(peer_count: int, seed: int) -> Workload:
+    """The proposer is killed twice; then come pauses, wipes, rollbacks and a kill of all peers.
+
+    Rounds 3 and 4 stay below their quorum until the wiped and rolled-back peers have restarted.
+    """
+    peers, tenth = shuffle_peers(peer_count, seed), max(1, peer_count // 10)
+
+    def generate_submit_times(round_number: int) -> NDArray[np.float64]:
+        times = np.zeros(peer_count)
+        if round_number in (3, 4):
+            times[peers[peer_count * 55 // 100 :]] = 30 + 0.03 * peer_count
+        return times
+
+    faults = [
+        Fault(1, "kill_proposer", (), HALF, 0, 10),
+        Fault(1, "kill_proposer", (), ALL, 0.5, 10),
+        Fault(2, "pause", peers[2 * tenth : 4 * tenth], HALF, 0, 15),
+        Fault(2, "kill", peers[-tenth:], ALL, 0, 60),
+        Fault(3, "wipe", peers[:tenth], HALF, 2, 1),
+        Fault(4, "rollback", peers[tenth : 2 * tenth], HALF, 2, 1),
+        Fault(5, "kill", peers, HALF, 0, 3),
+    ]
+    return _build_close(
+        peer_count, seed, 6, faults, generate_submit_times=generate_submit_times, repeat_rate=0.2
+    )
+
+
+def build_churn(peer_count: int, seed: int) -> Workload:
+    """Votes arrive over 20 s, while 2% of the peers are killed every 2 s, each for 3 to 10 s."""
+    generator = np.random.default_rng([seed, 0, 2])
+    faults = []
+    for number in range(1, 5):
+        for offset in range(0, 30, 2):
+            peers = generator.choice(peer_count, max(1, peer_count // 50), replace=False)
+            faults.append(Fault(number, "kill", peers, "start", offset, generator.uniform(3, 10)))
+
+    def generate_submit_times(round_number: int) -> NDArray[np.float64]:
+        return np.random.default_rng([seed, round_number, 2]).uniform(0, 20, peer_count)
+
+    return replace(
+        _build_close(peer_count, seed, 4, faults, repeat_rate=0.1),
+        generate_submit_times=generate_submit_times,
+        settings={"straggler_timeout_seconds": 10},
+    )
+
+
+def build_carry_over(peer_count: int, seed: int) -> Workload:
+    """Most of one small cell is killed with its votes acknowledged, until the attempt is aborted.
+
+    Every fifth peer votes late, so that the cell is still open. It needs at least 40 peers.
+    """
+    times = np.where(np.arange(peer_count) % 5 == 0, 10.0, 0.0)
+    return replace(
+        _build_close(peer_count, seed, 2, [Fault(2, "kill_cell", (), "start", 8, 30)]),
+        generate_votes=sampled.build_sparse_votes(seed),
+        generate_submit_times=lambda round_number: times * (round_number == 2),
+        settings={"holders_per_cell": max(2, peer_count // 8)},
+        carrying_rounds=[2],
+    )
+
+
+def build_cohort_lost(peer_count: int, seed: int) -> Workload:
+    """One cohort of 30% is lost for good in round 2. The tally of round 1 must stay readable."""
+    lost = range(peer_count * 3 // 10)
+    cohorts = ["lost" if peer in lost else f"region-{peer % 3}" for peer in range(peer_count)]
+    return _build_close(peer_count, seed, 3, [Fault(2, "kill", lost, HALF)], cohorts=cohorts)
+
+
+def build_fastest_lost(peer_count: int, seed: int) -> Workload:
+    """The same for the 30% with the fastest uplinks, which have the most roles."""
+    links = generate_mobile_links(peer_count, seed)
+    peers = sorted(range(peer_count), key=lambda peer: -links[peer].uplink_kbps)
+    return _build_close(
+        peer_count, seed, 3, [Fault(2, "kill", peers[: len(peers) * 3 // 10], HALF)]
+    )
+
+
+def _kill_role(peer_count: int, seed: int, action: str) -> Workload:
+    faults = [Fault(4, action, trigger=HALF), Fault(6, action, trigger=ALL)]
+    return replace(calm.build_keyboard(peer_count, seed), faults=faults)
+
+
+def build_proposer_killed(peer_count: int, seed: int) -> Workload:
+    """`keyboard`; the proposer is lost half-way through round 4, and the next at the end of 6."""
+    return _kill_role(peer_count, seed, "kill_proposer")
+
+
+def build_cell_leader_killed(peer_count: int, seed: int) -> Workload:
+    """The same for two cell leaders."""
+    return _kill_role(peer_count, seed, "kill_cell_leader")

@@ -1,0 +1,411 @@
+"""Self-test: a correct history passes, and each rule fails on a history that breaks it."""
+
+import json
+import re
+import subprocess
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from benchmarks.harness.check import RULE_MODULES, find_violations
+from benchmarks.harness.checks import tallies
+from benchmarks.harness.checks.tallies import compute_labels, compute_tally_digest, count_votes
+from benchmarks.harness.client import summarize_tally
+from benchmarks.harness.history import MALFORMED, Exchange, History, Run, load_history
+from benchmarks.harness.history import FaultInterval as Fault
+from benchmarks.harness.logs import find_log_errors
+from benchmarks.harness.recorder import Recorder
+from benchmarks.harness.variants import compute_vector_digest, extend_chain, generate_variants
+from benchmarks.harness.workload import FAST_LINK, Workload, get_own_cohort
+from benchmarks.harness.workload import Fault as PlannedFault
+from benchmarks.votes.sampled import build_sparse_votes
+
+PEERS = range(5)
+RUN = Run("large_fleet", len(PEERS), 1)
+WORKLOAD = Workload(
+    links=[FAST_LINK] * len(PEERS),
+    round_count=2,
+    generate_votes=build_sparse_votes(1, 200, 50, 40),
+    cohorts=[get_own_cohort(peer) for peer in PEERS],
+    learner_peers=[4],
+    probe_count=200,
+    class_count=50,
+    averaged_probe_count=40,
+)
+VOTE_TIME, FINAL_TIME = 10, 15  # of round 1; round 2 is 10 s later
+
+
+def generate_vote(round_number: int, peer: int, variant: int) -> np.ndarray:
+    return generate_variants(WORKLOAD, round_number, {peer: variant})[0]
+
+
+def count_round(round_number: int, votes: list[tuple[int, int]]):
+    vectors = np.stack([generate_vote(round_number, *vote) for vote in votes])
+    return count_votes(vectors, WORKLOAD.class_count)
+
+
+def build_exchange(peer, operation, round_number, time, body, status=200, **fields) -> Exchange:
+    return Exchange(peer, operation, round_number, time, 0.1, status, body, **fields)
+
+
+def build_vote(peer: int, round_number: int, time: float, variant: int = 0) -> Exchange:
+    digest = compute_vector_digest(generate_vote(round_number, peer, variant))
+    body = {"round": round_number, "attempt": 1, "peer": peer, "digest": digest}
+    return build_exchange(peer, "vote", round_number, time, body, variant=variant, digest=digest)
+
+
+def build_status(
+    peer: int, time: float, last_round: int, error: str | None = None, **fields
+) -> Exchange:
+    body = {"state": "ready", "last_final_round": last_round, "storage_error": error}
+    body |= {"progress": {"reason": "no votes yet"}, **fields}
+    return build_exchange(peer, "status", 0, time, body)
+
+
+def build_history(counted_votes=None, participants=PEERS, averaged_probe_count=40) -> History:
+    """Five peers vote in two rounds. The parameters change what round 1 counts and lists."""
+    exchanges, chain = [build_exchange(0, "genesis", 0, 1000, {"digest": "0"})], ""
+    audit = {"host": 0, "time": 999, "peers": PEERS, "last_round": 2, "tally_reads": [(1, 0)]}
+    events = defaultdict(list, ready=[{"host": 0}], audit=[audit], end=[{"host": 0}])
+    for number in (1, 2):
+        listed_peers = list(participants if number == 1 else PEERS)
+        votes = counted_votes if counted_votes and number == 1 else [(p, 0) for p in listed_peers]
+        tally, offset = count_round(number, votes), 10 * (number - 1)
+        labels = {"digest": compute_vector_digest(compute_labels(tally, averaged_probe_count))}
+        event = {"round": number, "time": FINAL_TIME + offset + 1}
+        events["training"].append(event | labels | {"peer": 4, "previous_chain": chain})
+        fields = {"host": 0, "is_final": True, "lagging_peers": [], "peers_without_labels": []}
+        events["round"].append(event | fields | {"start_time": VOTE_TIME + offset - 3})
+        chain = extend_chain(chain, labels["digest"])
+        record = {
+            "round": number,
+            "state": "final",
+            "attempt": 1,
+            "aborted_attempts": [],
+            "registered_count": len(PEERS),
+            "participants": listed_peers,
+            "cohorts": {
+                get_own_cohort(peer): {
+                    "registered_count": 1,
+                    "participant_count": int(peer in listed_peers),
+                }
+                for peer in PEERS
+            },
+            "labels_digest": labels["digest"],
+            "tally_digest": compute_tally_digest(tally, [0, 70, 140], 2),
+            "tally_part_starts": [0, 70, 140],
+            "tally_digest_radix": 2,
+            "height": number,
+            "decision_hash": str(number),
+        }
+        decision = {"digest": str(number), "previous_hash": str(number - 1)}
+        exchanges += [build_exchange(peer, "decision", number, 1000, decision) for peer in (0, 1)]
+        for peer in PEERS:
+            exchanges.append(build_vote(peer, number, VOTE_TIME + offset))
+            for time in (FINAL_TIME + offset, 1000):
+                exchanges.append(build_exchange(peer, "labels", number, time, labels))
+                exchanges.append(build_exchange(peer, "record", number, time, record))
+        rows = summarize_tally(tally[:90], 0)
+        exchanges.append(build_exchange(0, "tally", number, 1000, rows, stop=90))
+    return History(RUN, WORKLOAD, exchanges, events=events)
+
+
+def edit_workload(history: History, **fields) -> History:
+    return replace(history, workload=replace(WORKLOAD, **fields))
+
+
+def edit_event(name: str, index: int = 0, **fields) -> History:
+    """Change an event, or add it if the correct history has none of its type."""
+    history = build_history()
+    events = history.events[name] = history.events[name] or [{}]
+    events[index] |= fields
+    return history
+
+
+def build_aborted_history() -> History:
+    """The vote of peer 4 is acknowledged in an aborted attempt of round 1, and is not counted."""
+    history = build_history(participants=range(4))
+    abort = {"attempt": 1, "reason": "a cell lost its majority"}
+    history.records[1].update(attempt=2, aborted_attempts=[abort])
+    return history
+
+
+def build_refused_history(*faults: Fault) -> History:
+    """Round 1 must count every vote, but is final without that of peer 4."""
+    history = build_history(participants=range(4))
+    exchanges = [e for e in history.exchanges if (e.peer, e.round, e.variant) != (4, 1, 0)]
+    history = replace(history, exchanges=exchanges, faults=list(faults))
+    return edit_workload(history, inclusive_rounds=[1])
+
+
+def delay_last_round(seconds: float) -> History:
+    history = build_history()
+    for exchange in history.exchanges:
+        exchange.request_time += seconds * (exchange.request_time == FINAL_TIME + 10)
+    return history
+
+
+def list_replies(history: History, operation: str) -> list[Exchange]:
+    return [exchange for exchange in history.exchanges if exchange.operation == operation]
+
+
+def edit_body(operation: str, **fields) -> History:
+    """Change the body that all replies of `operation` in round 1 share, or else the first body."""
+    history = build_history()
+    list_replies(history, operation)[0].body.update(fields)
+    return history
+
+
+def edit_last_reply(operation: str, **fields) -> History:
+    history = build_history()
+    exchange = list_replies(history, operation)[-1]
+    exchange.body = exchange.body | fields
+    return history
+
+
+def add_events(*events: Exchange | Fault, history: History | None = None) -> History:
+    history = history or build_history()
+    for event in events:
+        (history.faults if isinstance(event, Fault) else history.exchanges).append(event)
+    return history
+
+
+def remove_exchanges(predicate: Callable[[Exchange], bool]) -> History:
+    history = build_history()
+    return replace(history, exchanges=[e for e in history.exchanges if not predicate(e)])
+
+
+def unregister_leaving_peer(*round_numbers: int) -> History:
+    """Peer 0 is to be removed, and the records of `round_numbers` show that it is."""
+    history = edit_workload(build_history(), faults=[PlannedFault(1, "remove", [0])])
+    for round_number in round_numbers:
+        del history.records[round_number]["cohorts"][get_own_cohort(0)]
+    return history
+
+
+def build_error(operation: str, round_number: int, time: float, status: int, code: str, **fields):
+    return build_exchange(0, operation, round_number, time, {"code": code}, status, **fields)
+
+
+def find_rules(history: History) -> set[str]:
+    exchanges = sorted(history.exchanges, key=lambda exchange: exchange.request_time)
+    return set(find_violations(replace(history, exchanges=exchanges)))
+
+
+ALL_VOTES = [(peer, 0) for peer in PEERS]
+VIOLATING_HISTORIES: list[tuple[str, History]] = [
+    ("records_differ", edit_last_reply("record", participants=[0, 1, 2])),
+    ("labels_differ", edit_last_reply("labels", digest="0")),
+    ("decisions_differ", edit_last_reply("decision", digest="0")),
+    ("decisions_differ", edit_body("record", decision_hash="0")),
+    ("hash_chain_broken", edit_body("genesis", digest="1")),
+    ("hash_chain_broken", edit_last_reply("decision", previous_hash="0")),
+    ("decision_not_served", remove_exchanges(lambda e: e.operation == "decision")),
+    ("participant_repeated", build_history(participants=[*PEERS, 0])),
+    ("counted_without_submission", remove_exchanges(lambda e: e.peer == 0 and e.variant == 0)),
+    (
+        "counted_without_submission",
+        add_events(
+            build_error("vote", 1, 11, 409, "already_voted", variant=1),
+            history=build_history([(0, 1), *ALL_VOTES[1:]]),
+        ),
+    ),
+    ("tally_is_not_sum", build_history([*ALL_VOTES, (0, 0)])),
+    ("tally_is_not_sum", build_history(ALL_VOTES[1:])),
+    ("labels_are_not_majority", build_history([*ALL_VOTES, (0, 0)])),
+    ("tally_rows_differ", edit_body("tally", digest="0")),
+    ("acknowledgement_of_other_vote", edit_body("vote", digest="0")),
+    ("two_vectors_acknowledged", add_events(build_vote(0, 1, 11, variant=2))),
+    ("acknowledged_vote_lost", build_history(participants=range(4))),
+    ("acknowledged_vote_lost", build_history([(0, 2), *ALL_VOTES[1:]])),
+    ("acknowledged_vote_lost", edit_body("vote", attempt=2)),
+    (
+        "counted_vote_refused",
+        add_events(build_error("vote", 1, 16, 409, "round_closed", variant=0)),
+    ),
+    ("refused_without_conflict", add_events(build_error("vote", 1, 5, 409, "already_voted"))),
+    ("invalid_vote_acknowledged", add_events(build_exchange(0, "vote_with_wrong_token", 1, 5, {}))),
+    ("undocumented_reply", add_events(build_exchange(0, "vote_with_wrong_length", 1, 5, {}, 202))),
+    ("invalid_log_line", edit_event("log_error", peer=0, line=1)),
+    (
+        "removal_not_reported",
+        add_events(build_status(0, 30, 2), history=unregister_leaving_peer(2)),
+    ),
+    ("abort_not_recorded", edit_body("record", attempt=2)),
+    ("round_missing", remove_exchanges(lambda e: e.round == 1)),
+    ("finality_revoked", add_events(build_error("labels", 1, 26, 404, "not_final"))),
+    ("finality_revoked", add_events(build_status(0, 26, last_round=1))),
+    ("finality_revoked", add_events(build_exchange(0, "record", 2, 26, {"state": "sealed"}))),
+    ("finality_revoked", add_events(build_error("vote", 2, 16, 409, "round_not_open", variant=1))),
+    ("stale_after_restart", add_events(Fault("down", 0, 16, 17), build_status(0, 18, 0))),
+    ("delay_reason_missing", add_events(build_status(0, 2, 0, progress={"reason": ""}))),
+    ("rounds_overlap", add_events(build_vote(0, 2, 5))),
+    ("below_quorum", build_history(participants=range(2))),
+    ("final_without_quorum_online", add_events(*(Fault("down", p, 9, 16) for p in range(3)))),
+    ("cut_off_vote_final", add_events(Fault("cut_off", 0, 9, 16))),
+    ("final_without_quorum_online", add_events(*(Fault("paused", p, 9, 16) for p in range(3)))),
+    ("labels_are_not_majority", build_history(averaged_probe_count=0)),
+    ("record_counts_differ", edit_body("record", registered_count=4)),
+    ("unregistered_peer_counted", unregister_leaving_peer(2)),
+    ("membership_reverted", unregister_leaving_peer(1)),
+    ("membership_change_missing", unregister_leaving_peer()),
+    ("trained_on_non_final_labels", edit_event("training", 1, time=FINAL_TIME)),
+    ("trained_on_non_final_labels", edit_event("training", 1, digest="0")),
+    ("trained_out_of_order", edit_event("training", 1, previous_chain="")),
+    ("voted_before_training", edit_event("training", 0, time=VOTE_TIME + 11)),
+    ("process_failed", edit_event("exit", role="peer", status=1)),
+    ("no_reply", add_events(build_error("labels", 1, 11, 0, "ClientConnectorError"))),
+    ("undocumented_reply", add_events(build_error("labels", 1, 11, 500, "internal"))),
+    ("tally_expired_early", add_events(build_error("tally", 1, 30, 410, "expired"))),
+    ("rounds_incomplete", remove_exchanges(lambda e: e.operation != "vote")),
+    ("host_incomplete", edit_event("end", host=1)),
+    ("labels_late", edit_event("round", is_final=False)),
+    ("round_stalled", delay_last_round(100)),
+    ("malformed_reply", add_events(build_error("labels", 1, 11, MALFORMED, "KeyError"))),
+    ("undisturbed_vote_missing", build_refused_history()),
+    ("restarted_vote_missing", build_refused_history(Fault("down", 4, 7.5, 8))),
+    ("vote_not_carried", edit_workload(build_aborted_history(), carrying_rounds=[1])),
+    ("abort_not_exercised", edit_workload(build_history(), carrying_rounds=[1])),
+    ("final_behind_cut", add_events(build_vote(0, 1, 8), Fault("cut_off", 0, 9, 16))),
+    ("cohort_counts_differ", edit_body("record", cohorts={})),
+    (
+        "below_cohort_minimum",
+        edit_workload(build_aborted_history(), settings={"cohort_minimum_percent": 1}),
+    ),
+    ("closed_before_final", add_events(build_error("vote", 1, 9, 409, "round_closed", variant=1))),
+    (
+        "counted_vote_refused",
+        add_events(build_error("vote", 1, 9, 409, "already_voted", variant=0)),
+    ),
+    (
+        "pending_vote_refused",
+        add_events(build_error("vote", 1, 11, 409, "round_not_open", variant=0)),
+    ),
+    ("round_not_served", remove_exchanges(lambda e: e.peer == 1 and e.request_time == 1000)),
+    ("tally_not_served", remove_exchanges(lambda e: e.operation == "tally")),
+    ("acknowledged_on_full_disk", add_events(Fault("disk_full", 0, 9, 16))),
+    ("storage_error_missing", add_events(Fault("disk_full", 0, 1, 5), build_status(0, 2, 0))),
+    ("storage_error_remains", add_events(Fault("disk_full", 0, 1, 5), build_status(0, 6, 0, "x"))),
+]
+
+
+def test_correct_history_passes() -> None:
+    assert find_rules(build_history()) == set()
+
+
+def test_tolerated_faults_pass() -> None:
+    history = add_events(
+        Fault("disk_full", 0, 1, 5),
+        build_status(0, 2, 0, "disk is full"),
+        build_status(0, 6, 0),
+        Fault("removal", 1, 0),
+        Fault("disk_full", 1, 1, 5),
+        Fault("down", 0, 7, 9),
+        build_error("labels", 1, 8, 0, "ClientConnectorError"),
+        build_error("vote", 1, 11, 409, "already_voted", variant=1),
+    )
+    assert find_rules(history) == set()
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@pytest.mark.parametrize("last_round", [100, 101])
+def test_counted_vote_may_be_refused_only_after_expiry_and_a_wipe(is_wiped, last_round) -> None:
+    history = add_events(
+        Fault("wipe", 0 if is_wiped else 1, 30, 31),
+        build_status(2, 32, last_round),
+        build_error("vote", 1, 33, 409, "round_closed", variant=0),
+    )
+    assert ("counted_vote_refused" not in find_rules(history)) == (is_wiped and last_round == 101)
+
+
+def test_vote_of_aborted_attempt_may_be_missing() -> None:
+    assert find_rules(build_aborted_history()) == set()
+
+
+@pytest.mark.parametrize("fault", [Fault("paused", 4, 7.5, 8), Fault("down", 4, 7.5, 9.5)])
+def test_vote_of_paused_or_late_peer_may_be_missing(fault) -> None:
+    assert find_rules(build_refused_history(fault)) == set()
+
+
+@pytest.mark.parametrize(
+    ("counted_votes", "is_saved", "expected_rules"),
+    [
+        (ALL_VOTES, True, set()),
+        (ALL_VOTES, False, {"labels_not_saved"}),
+        (ALL_VOTES[1:], True, {"tally_rows_differ", "labels_are_not_majority"}),
+    ],
+)
+def test_large_fleet_is_checked_on_the_rows_that_were_read(
+    monkeypatch, tmp_path, counted_votes, is_saved, expected_rules
+) -> None:
+    monkeypatch.setattr(tallies, "MAX_COUNTED_VALUE_COUNT", 0)
+    recorder = Recorder(tmp_path, "driver")
+    for number, votes in ((1, counted_votes), (2, ALL_VOTES)) if is_saved else ():
+        recorder.save_labels(compute_labels(count_round(number, votes), 40).tobytes())
+    label_files = {path.stem: path for path in tmp_path.glob("*.labels")}
+    history = replace(build_history(counted_votes), label_files=label_files)
+    assert find_rules(history) == expected_rules
+
+
+@pytest.mark.parametrize("variant", range(4))
+def test_part_of_the_votes_equals_that_part_of_all_votes(variant) -> None:
+    votes = generate_variants(WORKLOAD, 1, dict.fromkeys(PEERS, variant))
+    part = generate_variants(WORKLOAD, 1, {3: variant, 1: variant}, slice(5, 180))
+    assert np.array_equal(part, votes[[3, 1], 5:180])
+
+
+@pytest.mark.parametrize(("rule", "history"), VIOLATING_HISTORIES)
+def test_violation_is_reported(rule: str, history: History) -> None:
+    assert rule in find_rules(history)
+
+
+def test_every_rule_has_a_violating_history() -> None:
+    source = "".join(Path(module.__file__).read_text() for module in RULE_MODULES)
+    expected_rules = {*dict(VIOLATING_HISTORIES), "labels_not_saved"}
+    assert set(re.findall(r'yield \(?\s*"(\w+)"', source)) == expected_rules
+
+
+def test_log_lines_with_a_secret_an_error_or_another_format_are_reported() -> None:
+    key, entry = bytes(range(32)), {"time": 1, "level": "info", "peer": 0, "event": "started"}
+    edits = {}, {"reason": "Bearer secret"}, {"reason": key.hex()}, {"reason": repr(key)}
+    lines = [json.dumps(entry | edit) for edit in (*edits, {"level": "error"})]
+    errors = find_log_errors("\n".join([*lines, "{}", "Traceback"]), "secret", key)
+    assert [line_number for line_number, _ in errors] == [2, 3, 4, 5, 6, 7]
+
+
+def test_labels_equal_naive_majority() -> None:
+    votes = np.stack([generate_vote(1, peer, 0) for peer in range(4)])
+    counters = [Counter(column[column >= 0].tolist()) for column in votes.T]
+    expected_labels = [min(c, key=lambda k, c=c: (-c[k], k), default=-1) for c in counters]
+    assert compute_labels(count_round(1, ALL_VOTES[:4]), 0).tolist() == expected_labels
+
+
+def test_mean_is_rounded_half_to_even() -> None:
+    votes = np.array([[1, 1, 2, 9, -1], [1, 2, 3, -1, -1], [7, -1, -1, 4, -1]])
+    assert compute_labels(count_votes(votes, 10), 4).tolist() == [1, 2, 2, 6, -1]
+
+
+def test_peer_that_is_catching_up_may_report_an_earlier_round() -> None:
+    history = add_events(Fault("down", 0, 16, 17), build_status(0, 18, 0, state="catching_up"))
+    assert find_rules(history) == set()
+
+
+def test_vote_survives_a_truncated_reply(tmp_path: Path) -> None:
+    recorder = Recorder(tmp_path, "driver")
+    recorder.add_event("run", run=RUN)
+    recorder.add_exchange(0, Exchange(0, "vote", 1, 11, variant=0))
+    recorder.add_exchange(0, build_error("vote", 1, 11, 409, "already_voted", variant=0))
+    assert list(load_history(tmp_path).submissions) == []
+    (path,) = tmp_path.glob("*.jsonl")
+    path.write_bytes(path.read_bytes()[:-10])
+    assert list(load_history(tmp_path).submissions) == [(1, 0)]
+
+
+def test_checker_imports_nothing_from_tallynet() -> None:
+    code = "import sys, benchmarks.harness.check; sys.exit('tallynet' in sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True, cwd=Path(__file__).parents[2])

@@ -1,0 +1,60 @@
+"""The harness on real processes, and the workloads that it offers."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.harness.check import find_violations
+from benchmarks.harness.history import load_history
+from benchmarks.harness.summary import build_summary, format_summary
+from benchmarks.harness.workload import ABSTAIN
+from benchmarks.votes import next_word
+from benchmarks.workloads import WORKLOADS, load_workload
+from tests.runtime.support import reserve_test_ports
+
+ROOT = Path(__file__).parents[2]
+
+
+@pytest.mark.parametrize("name", WORKLOADS)
+def test_workload_has_valid_votes_and_faults(monkeypatch, name):
+    monkeypatch.setattr(next_word, "PUBLIC_EXAMPLE_COUNT", 20_000)
+    workload = load_workload(name, 10, 1, {"round_count": 2})
+    votes = workload.generate_votes(2, [7, 3], slice(100, 400))
+    assert (workload.round_count, votes.shape) == (2, (2, 300))
+    assert ABSTAIN <= votes.min() < votes.max() < workload.class_count
+    assert workload.get_submit_times(2).shape == (10,)
+    assert all(0 <= peer < 10 for fault in workload.faults for peer in fault.peers)
+
+
+def test_unknown_parameter_is_refused():
+    with pytest.raises(ValueError, match="no parameter loss; it has"):
+        load_workload("live_fleet", 10, 1, {"loss": 1})
+
+
+def test_two_hosts_derive_one_network_and_pass_under_faults(tmp_path):
+    first_port, *api_ports = (reserve_test_ports(5).start for _ in range(3))
+    parameters = "voting_seconds=1 probe_count=500 first_dropout_round=9 kill_round=2"
+    arguments = f"large_fleet --peers 10 --rounds 2 --set {parameters} --secret test --linger 3"
+    arguments += f" --hosts 127.0.0.1 127.0.0.2 --first-port {first_port} --time-limit 100"
+    hosts = [
+        subprocess.Popen(
+            [
+                *(sys.executable, "-m", "benchmarks.harness.run", *arguments.split()),
+                *(f"--host-index={index}", f"--first-api-port={port}"),
+                f"--directory={tmp_path / str(index)}",
+            ],
+            cwd=ROOT,
+        )
+        for index, port in enumerate(api_ports)
+    ]
+    assert [host.wait() for host in hosts] == [0, 0]
+    history = load_history(tmp_path)
+    assert find_violations(history) == {}
+    summary = json.loads(json.dumps(build_summary(history)))
+    assert [entry["timed_peer_count"] for entry in summary["rounds"]] == [10, 7]
+    assert summary["rounds"][0]["sent_bytes"]["mean"] > 0
+    assert summary["coverage"]["tally_reads"] == 6
+    assert "TCP payload" in format_summary(summary)
