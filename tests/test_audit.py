@@ -84,7 +84,7 @@ class RecordedPeer:
     def get_labels(self, round_number, timeout):
         return self.labels
 
-    def get_tally(self, round_number, timeout):
+    def get_tally(self, round_number, timeout, permission):
         if self.tally is None:
             raise ExpiredError(410, "expired", "the tally is not retained")
         return self.tally

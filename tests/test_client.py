@@ -37,6 +37,8 @@ def test_round_gives_typed_results(create_running_cluster):
     labels = client.get_labels(1, HANG_TIMEOUT_SECONDS)
     np.testing.assert_array_equal(labels, compute_expected_labels(1, range(3)))
     assert client.get_record(1).participants == [0, 1, 2]
+    with pytest.raises(api.NoCountsError):
+        client.get_count_exponents(1)
     expected_tally = count_votes(np.stack([generate_vote(1, index) for index in range(3)]), 0)
     assert client.get_tally(1) == expected_tally
     assert client.get_tally(1, 5, 9) == expected_tally.select_rows(5, 9)

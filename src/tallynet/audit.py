@@ -16,6 +16,7 @@ from tallynet.client import (
     ExpiredError,
     NotFinalError,
     PeerUnreachableError,
+    PermissionRequiredError,
     load_vote,
 )
 from tallynet.errors import OperatorError
@@ -25,6 +26,7 @@ from tallynet.protocol.records.decision import Abort, Decision, Final, compute_t
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.signatures import verify_change
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
+from tallynet.tally.labels import elect_labels
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
 
 QUERY_THREAD_COUNT = 16
@@ -51,11 +53,13 @@ def audit_round(
     vote_directory: Path | None = None,
     timeout: float = 10.0,
     report_result: Callable[[str], None] = lambda result: None,
+    get_permission: Callable[[int], str | None] = lambda peer: None,
 ) -> None:
     """Report each check that passes. Raise `MismatchError` for the first one that fails.
 
     `vote_directory` holds `INDEX.npy` for each participant. A peer that does not serve the final
-    round within `timeout` seconds is counted but not compared.
+    round within `timeout` seconds is counted but not compared. If a label needs several votes,
+    the tally is read through the first peer for which `get_permission` has the operator's.
     """
     answers = _collect_answers(clients, round_number, timeout)
     client, record, _ = answers[0]
@@ -72,16 +76,20 @@ def audit_round(
     for acknowledgement in acknowledgements:
         result = _check_acknowledgement(acknowledgement, record, vote_directory, genesis.settings)
         report_result(f"acknowledgement: {result}")
+    permission = None
+    if genesis.settings.minimum_label_votes > 1:
+        readers = ((item.client, get_permission(item.client.get_status().peer)) for item in answers)
+        client, permission = next((item for item in readers if item[1]), (client, None))
     try:
-        tally = client.get_tally(round_number, timeout=timeout)
-    except ExpiredError as error:
-        if vote_directory is not None:
+        tally = client.get_tally(round_number, timeout=timeout, permission=permission)
+    except (ExpiredError, PermissionRequiredError) as error:
+        if vote_directory is not None or (permission and not isinstance(error, ExpiredError)):
             raise
         report_result(f"tally: not checked: {error}")
         return
     _check_tally(tally, record, genesis.settings)
     report_result("tally: it has the record's tally_digest")
-    _check_labels(client.get_labels(round_number, timeout), tally, genesis.settings)
+    _check_labels(client.get_labels(round_number, timeout), record, tally, genesis.settings)
     report_result("labels: each is the one that its row of the tally gives")
     if vote_directory is not None:
         _check_votes(vote_directory, record, tally, genesis.settings)
@@ -139,6 +147,7 @@ def _check_history(
                 "participants": list(outcome.participants),
                 "labels_digest": outcome.labels_digest.hex(),
                 "tally_digest": outcome.tally_digest.hex(),
+                "count_exponents_digest": outcome.count_exponents_digest.hex() or None,
                 "height": decision.height,
                 "decision_hash": decision_hash.hex(),
             }
@@ -250,8 +259,9 @@ def _check_tally(tally: Tally, record: RoundRecord, settings: Settings) -> None:
         )
 
 
-def _check_labels(labels: Vector, tally: Tally, settings: Settings) -> None:
-    expected_labels = tally.compute_labels(settings.first_averaged_probe)
+def _check_labels(labels: Vector, record: RoundRecord, tally: Tally, settings: Settings) -> None:
+    expected = elect_labels(tally, settings.first_averaged_probe, settings.minimum_label_votes)
+    expected_labels = expected.vector
     if len(labels) != len(expected_labels):
         raise MismatchError("labels", f"there are {len(labels)}; expected {len(expected_labels)}")
     if len(probes := np.flatnonzero(labels != expected_labels)):
@@ -260,6 +270,8 @@ def _check_labels(labels: Vector, tally: Tally, settings: Settings) -> None:
             "labels",
             f"probe {probe} has label {labels[probe]}; the tally gives {expected_labels[probe]}",
         )
+    if expected.compute_exponents_digest().hex() != (record.count_exponents_digest or ""):
+        raise MismatchError("labels", "the tally gives other count exponents than the record names")
 
 
 def _check_votes(

@@ -20,7 +20,7 @@ from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.tally.histogram import Tally
-from tallynet.tally.vector import ABSTAIN, Vector, serialize_vector
+from tallynet.tally.vector import ABSTAIN, CountExponents, Vector, serialize_vector
 
 _Result = TypeVar("_Result")
 
@@ -94,6 +94,14 @@ class ExpiredError(ApiError):
     """The round is older than the retention period of tallies."""
 
 
+class PermissionRequiredError(ApiError):
+    """The tally needs the operator's permission for this round and this peer."""
+
+
+class NoCountsError(ApiError):
+    """The network's `minimum_label_votes` is 1, so its labels have no count exponents."""
+
+
 _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "unauthorized": UnauthorizedError,
     "read_only_token": UnauthorizedError,
@@ -104,6 +112,8 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "not_final": NotFinalError,
     "unavailable": UnavailableError,
     "expired": ExpiredError,
+    "permission_required": PermissionRequiredError,
+    "no_counts": NoCountsError,
 }
 _MAX_VOTE_FILE_BYTES = 8 * MAXIMUM_PROBE_COUNT + 2**16  # int64 values and a header
 _INVALID_BODY_STATUSES = (400, 413, 422)
@@ -175,23 +185,43 @@ class Client:
         return self._get(f"/v1/rounds/{round_number}", decode, timeout=timeout)
 
     def get_labels(self, round_number: int, timeout: float = 0.0) -> Vector:
-        """Return the final label of each probe; -1 if all participants abstained."""
+        """Return the final label of each probe; -1 if its best class has too few votes."""
         return self._get(f"/v1/rounds/{round_number}/labels", _parse_labels, timeout=timeout)
 
+    def get_count_exponents(self, round_number: int, timeout: float = 0.0) -> CountExponents:
+        """Return floor(log2(votes / minimum_label_votes)) of each label; -1 where there is none."""
+        path = f"/v1/rounds/{round_number}/count-exponents"
+        return self._get(path, lambda data: np.frombuffer(data, np.int8).copy(), timeout=timeout)
+
     def get_tally(
-        self, round_number: int, start: int = 0, stop: int | None = None, timeout: float = 60.0
+        self,
+        round_number: int,
+        start: int = 0,
+        stop: int | None = None,
+        timeout: float = 60.0,
+        permission: str | None = None,
     ) -> Tally:
-        """Return the final counts of the probes `start` to `stop` - 1 (default: all)."""
-        content = self.get_tally_npz(round_number, start, stop, timeout)
+        """Return the final counts of the probes `start` to `stop` - 1 (default: all).
+
+        If `minimum_label_votes` is above 1, `permission` is the output of `tallynet round permit`.
+        """
+        content = self.get_tally_npz(round_number, start, stop, timeout, permission)
         voter_count = len(self.get_record(round_number).participants)
         return self._parse_response(content, lambda npz: _parse_tally(npz, start, voter_count))
 
     def get_tally_npz(
-        self, round_number: int, start: int = 0, stop: int | None = None, timeout: float = 60.0
+        self,
+        round_number: int,
+        start: int = 0,
+        stop: int | None = None,
+        timeout: float = 60.0,
+        permission: str | None = None,
     ) -> bytes:
         """Return the counts of `get_tally` as a file that `scipy.sparse.load_npz` reads."""
         path = f"/v1/rounds/{round_number}/tally"
-        return self._get(path, bytes, start=start, stop=stop, timeout=timeout)
+        return self._get(
+            path, bytes, start=start, stop=stop, timeout=timeout, permission=permission
+        )
 
     def get_genesis(self) -> Genesis:
         """Return the network's settings and first members. Its digest identifies the network."""

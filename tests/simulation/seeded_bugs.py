@@ -129,6 +129,11 @@ SEEDED_BUGS = {
         [Patch(combine_inputs, "settings.first_averaged_probe", "None")],
         lambda scenario: scenario.genesis.settings.averaged_probe_count > 0,
     ),
+    "minimum_label_votes_is_one_too_low": SeededBug(
+        {"exact_tally"},
+        [Patch(combine_inputs, "settings.minimum_label_votes", "2")],
+        lambda scenario: scenario.genesis.settings.minimum_label_votes == 3,
+    ),
     "quorum_is_one_too_low": SeededBug(
         {"quorum"},
         [Patch(Registry.compute_quorum, "quorum_percent)", "quorum_percent) - 1 or 1")],

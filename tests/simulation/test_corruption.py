@@ -7,6 +7,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments, Upload
+from tallynet.protocol.messages.history import EncodedLabels
 from tallynet.protocol.records.cell_log import Admissions, get_vote_id
 from tallynet.protocol.records.serialization import decode_value, encode_value
 from tallynet.simulation.reference import hash_integers
@@ -133,3 +134,22 @@ def test_closed_set_that_contradicts_the_decision_is_fetched_again():
     read_tally(simulation, holder, 1)
 
     assert simulation.count_marks()[Mark.CLOSED_SET_FETCHED]
+
+
+@pytest.mark.parametrize("corrupt_round", [1, 3])
+def test_stored_labels_that_contradict_the_decision_are_fetched_again(corrupt_round):
+    simulation = start_network(len(PEERS))
+    for _ in range(3):
+        run_round(simulation, PEERS)
+    simulation.scheduler.advance_time(3)
+
+    def clear_labels(encoded):  # they are valid, and abstain on each probe
+        return replace(encoded, payload=bytes(len(encoded.payload)))
+
+    rewrite_rows(simulation, 0, Table.LABELS, corrupt_round, EncodedLabels, clear_labels)
+    for round_number in (3, 2, 1):
+        simulation.clients[0].read_round(round_number)
+    simulation.wait_for_answers(10)
+
+    assert simulation.count_marks()[Mark.LABELS_FETCHED]
+    assert len(run_round(simulation, PEERS).counted) == len(PEERS)

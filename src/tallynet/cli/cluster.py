@@ -88,6 +88,11 @@ def cluster() -> None:
     default=DEFAULTS.retained_round_count,
     help="Number of final rounds whose tallies stay readable.",
 )
+@click.option(
+    "--minimum-label-votes",
+    default=DEFAULTS.minimum_label_votes,
+    help="Votes that a class needs to become a label. Above 1, tallies need your permission.",
+)
 @click.option("--task-digest", default="", help="Text that identifies the probes and the classes.")
 @click.option(
     "--holders-per-cell",
@@ -124,6 +129,12 @@ def initialize_cluster(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"
         f"{directory / OPERATOR_KEY_NAME} signs joins and removals; copy it to no peer."
     )
+    if len(entries) < settings.minimum_label_votes:
+        click.echo(
+            f"Warning: a label needs {settings.minimum_label_votes} votes, and the network has "
+            f"{format_count(len(entries), 'peer')}. Every label is -1 until more peers join.",
+            err=True,
+        )
 
 
 @cluster.command("start")

@@ -15,6 +15,7 @@ from tallynet.cli.options import (
     SECONDS,
 )
 from tallynet.client import Client, load_vote
+from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
@@ -76,6 +77,7 @@ def save_labels(peer_directory: Path, round_number: int, timeout: float, output_
 @click.argument("output_path", metavar="TALLY.npz", type=OUTPUT_FILE)
 @click.option("--start", default=0, help="First probe.")
 @click.option("--stop", type=int, show_default="all", help="Probe after the last one.")
+@click.option("--permission", help="Output of `round permit`, if a label needs several votes.")
 def save_tally(
     peer_directory: Path,
     round_number: int,
@@ -83,8 +85,20 @@ def save_tally(
     output_path: Path,
     start: int,
     stop: int | None,
+    permission: str | None,
 ) -> None:
     """Save the final counts for `scipy.sparse.load_npz`."""
     client = Client.from_peer_directory(peer_directory)
-    content = client.get_tally_npz(round_number, start, stop, timeout)
+    content = client.get_tally_npz(round_number, start, stop, timeout, permission)
     replace_file(output_path, content, PUBLIC_FILE_MODE)
+
+
+@round_group.command("permit")
+@click.argument("directory", type=EXISTING_DIRECTORY)
+@click.argument("round_number", metavar="ROUND", type=ROUND_NUMBER)
+@click.argument("reader", metavar="PEER", type=click.IntRange(0, MAX_PEER_INDEX))
+def print_permission(directory: Path, round_number: int, reader: int) -> None:
+    """Print the permission for one peer to read one tally. DIRECTORY has the operator key."""
+    from tallynet.cluster.signing import sign_tally_permission  # a phone needs none of it
+
+    click.echo(sign_tally_permission(directory, round_number, reader))

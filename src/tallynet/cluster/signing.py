@@ -1,4 +1,4 @@
-"""The operator's side of joins and removals. It needs no network connection."""
+"""The operator's side of joins, removals and permissions. It needs no network connection."""
 
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -12,9 +12,10 @@ from tallynet.cluster.ledger import update_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.directory import GENESIS_NAME
-from tallynet.runtime.documents import read_document
+from tallynet.runtime.documents import parse_file, read_document
 
 
 def sign_requests(directory: Path, request_paths: Iterable[Path]) -> Certificates:
@@ -70,6 +71,14 @@ def sign_removals(directory: Path, indices: Sequence[int]) -> list[Removal]:
         ledger.removed_indices.update(indices)
     genesis_digest = genesis.compute_digest()
     return [sign_change(Removal(i), operator_key, genesis_digest) for i in sorted(set(indices))]
+
+
+def sign_tally_permission(directory: Path, round_number: int, reader: int) -> str:
+    """Return the `permission` with which the peer `reader` serves the tally of a round."""
+    operator_key = parse_file(directory / OPERATOR_KEY_NAME, bytes)
+    genesis_digest = _load_genesis(directory, operator_key).compute_digest()
+    permission = TallyPermission(round_number, reader)
+    return sign_change(permission, operator_key, genesis_digest).format_text()
 
 
 def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from tallynet.consensus.peer_set import PeerIndex
+from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
 from tallynet.protocol.hashed_record import HashedRecord
 
 MINIMUM_QUORUM_PERCENT = 60
@@ -35,6 +35,9 @@ class Settings(Struct, frozen=True, kw_only=True):
     gather_radix: int = 64
     relay_fanout: int = 6
     relay_chunk_bytes: int = 4_000
+    # A probe whose best class has fewer votes gets no label, so that no label shows what only a few
+    # peers have seen. Above 1, labels have count exponents, and a tally needs a permission.
+    minimum_label_votes: int = 1
 
     def __post_init__(self) -> None:
         limits = {
@@ -50,6 +53,7 @@ class Settings(Struct, frozen=True, kw_only=True):
             "gather_radix": (2, 256),
             "relay_fanout": (2, 64),
             "relay_chunk_bytes": (16, 2**20),
+            "minimum_label_votes": (1, MAX_PEER_INDEX + 1),
         }
         for name, (minimum, maximum) in limits.items():
             if not minimum <= (value := getattr(self, name)) <= maximum:

@@ -134,6 +134,7 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     participants: list[int] = []
     labels_digest: str | None = None
     tally_digest: str | None = None
+    count_exponents_digest: str | None = None  # None also if `minimum_label_votes` is 1
     # The first probe of each part of `tally_digest`, and the radix of its hash tree.
     tally_part_starts: list[int] = []
     tally_digest_radix: int | None = None

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
@@ -61,8 +62,10 @@ from tallynet.protocol.messages.links import MeasurementReply, MeasurementReques
 from tallynet.protocol.messages.membership import JoinRequest
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import ForwardedReply
+from tallynet.protocol.messages.tallying import TaskRequest
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -77,7 +80,7 @@ from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.router import forward_reply
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.histogram import Tally
-from tallynet.tally.vector import Vector
+from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
 # Messages of the next height can overtake the decision that opens it. This many are kept.
@@ -114,6 +117,7 @@ class Peer:
         self._verifier = verifier = ChangeVerifier(environment, get_height, genesis)
         self._freshness = Freshness(environment, disk, get_height)
         self._conflicts = ChainConflicts(environment, detector, random, history)
+        self._authorizer = Authorizer(genesis, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
             environment, detector, disk, random, history, self._labels
@@ -283,7 +287,7 @@ class Peer:
         self._clock.advance_time(now)
         return None if self._attempt is None else self._attempt.attendance.fetch_attendance()
 
-    def read_labels(self, round_number: int, now: float) -> Vector | None:
+    def read_labels(self, round_number: int, now: float) -> Labels | None:
         """Return the labels of a final round, or None while they are being fetched."""
         assert 1 <= round_number <= self.last_final_round
         self._clock.advance_time(now)
@@ -292,14 +296,26 @@ class Peer:
     def is_retained(self, round_number: int) -> bool:
         return round_number >= self._history.first_retained_round
 
-    def read_tally(self, round_number: int, start: int, stop: int, now: float) -> Tally | None:
+    def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
+        """Return whether the other peers will serve this one the parts of that tally."""
+        is_own = permission is None or permission.reader == self._identity.index
+        return self._authorizer.is_tally_permitted(round_number, permission if is_own else None)
+
+    def read_tally(
+        self,
+        round_number: int,
+        start: int,
+        stop: int,
+        now: float,
+        permission: TallyPermission | None = None,
+    ) -> Tally | None:
         """Return rows of a final, retained round, or None while they are being computed."""
         self._clock.advance_time(now)
         decision, final = self._history.get_final(round_number)
         height_state = self._height_states.get_state(decision.height)
         if height_state is None:
             return None
-        return height_state.runner.read_rows(start, stop, final.tally_digest)
+        return height_state.runner.read_rows(start, stop, final.tally_digest, permission)
 
     def read_decision(self, height: int) -> bytes | None:
         return self._disk.read_row(Key(Table.DECISION, height))
@@ -360,7 +376,9 @@ class Peer:
             if message.height == self._history.height + 1:
                 self._early.append((sender, message))
         elif isinstance(message, TallyMessage):
-            if sender in self.registry.members:
+            if sender in self.registry.members and (
+                type(message) is not TaskRequest or self._authorizer.is_request_permitted(message)
+            ):
                 self._height_states.handle_message(sender, message)
         elif message.height < self._history.height:
             # Other senders notice that they are behind by pinging.

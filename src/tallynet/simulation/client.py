@@ -7,11 +7,14 @@ from functools import partial
 import numpy as np
 
 from tallynet.protocol.interface import VoteState
+from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.signatures import sign_change
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import TIMER_RESOLUTION_SECONDS, Node, Process
 from tallynet.simulation.promises import PromiseChecker
+from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY
 
 _POLL_INTERVAL_SECONDS = 0.9
 
@@ -129,6 +132,12 @@ class Client:
             return False
         if not peer.is_retained(round_number):
             return True
-        if (tally := peer.read_tally(round_number, probes.start, probes.stop, now)) is not None:
+        permission = None
+        if self._settings.minimum_label_votes > 1:
+            genesis_digest = self.node.environment.scenario.genesis.compute_digest()
+            permission = TallyPermission(round_number, process.index)
+            permission = sign_change(permission, OPERATOR_PRIVATE_KEY, genesis_digest)
+        tally = peer.read_tally(round_number, probes.start, probes.stop, now, permission)
+        if tally is not None:
             self._promises.check_tally(process, round_number, probes, tally)
         return tally is not None

@@ -16,7 +16,7 @@ from tallynet.simulation.ledger import Ledger
 from tallynet.simulation.node import Process
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
-from tallynet.tally.vector import Vector
+from tallynet.tally.labels import Labels
 
 
 @dataclass
@@ -35,6 +35,7 @@ class FinalRound:
     counted: Admissions
     rows: list[reference.Row]
     labels: list[int]
+    count_exponents: list[int] | None
     record: RoundRecord | None = None  # the first that was served
 
 
@@ -86,8 +87,10 @@ class PromiseChecker:
         elif record != final_round.record:
             raise ViolationError("agreement", f"{record} differs from {final_round.record}")
 
-    def check_labels(self, process: Process, round_number: int, labels: Vector) -> None:
-        if labels.tolist() != (expected := self.rounds[round_number].labels):
+    def check_labels(self, process: Process, round_number: int, labels: Labels) -> None:
+        final_round, exponents = self.rounds[round_number], labels.count_exponents
+        actual = (labels.vector.tolist(), None if exponents is None else exponents.tolist())
+        if actual != (expected := (final_round.labels, final_round.count_exponents)):
             detail = f"peer {process.index}, round {round_number}: {labels}; expected {expected}"
             raise ViolationError("agreement", detail)
 
@@ -159,10 +162,13 @@ class PromiseChecker:
             raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
         vectors = [submissions[vote].vector for vote in counted.items()]
         rows = reference.count_rows(vectors, self._settings.probe_count)
-        labels = reference.compute_labels(rows, self._settings.averaged_probe_count)
+        minimum_votes = self._settings.minimum_label_votes
+        rule = (self._settings.averaged_probe_count, minimum_votes)
+        labels = reference.compute_labels(rows, *rule)
+        exponents = reference.compute_count_exponents(rows, *rule) if minimum_votes > 1 else None
         if reference.hash_integers(labels) != final.labels_digest:
             raise ViolationError("exact_tally", f"the labels are not {labels} in {decision}")
-        self.rounds[round_number] = FinalRound(decision, counted, rows, labels)
+        self.rounds[round_number] = FinalRound(decision, counted, rows, labels, exponents)
         for peer, vote_id in submissions:
             self._check_acknowledged_vote(round_number, peer, vote_id)
 

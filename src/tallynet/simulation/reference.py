@@ -17,9 +17,23 @@ def count_rows(vectors: Sequence[list[int]], probe_count: int) -> list[Row]:
     ]
 
 
-def compute_labels(rows: list[Row], averaged_probe_count: int = 0) -> list[int]:
+def compute_labels(
+    rows: list[Row], averaged_probe_count: int = 0, minimum_votes: int = 1
+) -> list[int]:
     boundary = len(rows) - averaged_probe_count
-    return [*map(_compute_plurality, rows[:boundary]), *map(_compute_mean, rows[boundary:])]
+    labels = [*map(_compute_plurality, rows[:boundary]), *map(_compute_mean, rows[boundary:])]
+    exponents = compute_count_exponents(rows, averaged_probe_count, minimum_votes)
+    return [
+        -1 if exponent < 0 else label for label, exponent in zip(labels, exponents, strict=True)
+    ]
+
+
+def compute_count_exponents(
+    rows: list[Row], averaged_probe_count: int, minimum_votes: int
+) -> list[int]:
+    counts, boundary = [[0, *dict(row).values()] for row in rows], len(rows) - averaged_probe_count
+    vote_counts = [*map(max, counts[:boundary]), *map(sum, counts[boundary:])]
+    return [(vote_count // minimum_votes).bit_length() - 1 for vote_count in vote_counts]
 
 
 def _compute_plurality(row: Row) -> int:

@@ -134,6 +134,9 @@ def generate_scenario(seed: int) -> Scenario:
     if seed % 10 == 4:  # No recorded seed ends in 4. A separate generator keeps the other draws.
         averaged_count = Random(f"averaging {seed}").randint(1, settings.probe_count)
         settings = structs.replace(settings, averaged_probe_count=averaged_count)
+    if seed % 4 == 0:
+        minimum_votes = Random(f"minimum {seed}").randint(2, 3)
+        settings = structs.replace(settings, minimum_label_votes=minimum_votes)
     scenario = Scenario(
         seed=seed,
         genesis=build_genesis(settings, _generate_members(random, peer_count)),

@@ -10,13 +10,15 @@ from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import EncodedLabels, LabelsReply, LabelsRequest
+from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
+from tallynet.tally.labels import Labels, decode_labels, encode_labels
+from tallynet.tally.vector import DecodeError, compute_vector_digest
 
 # Other rounds are stored as deltas, so reading a round decodes at most this many rows.
 KEYFRAME_INTERVAL = 16
-CACHED_VECTOR_COUNT = 3
+CACHED_ROUND_COUNT = 3
 
 
 class LabelStore:
@@ -31,7 +33,8 @@ class LabelStore:
         self._detector = detector
         self._disk = disk
         self._history = history
-        self._vectors: dict[int, Vector] = {}  # least recently used first
+        self._cached: dict[int, Labels] = {}  # least recently used first
+        self._corrupt_rounds: set[int] = set()
         self._fetches = Fetches()
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
         # Return the codec of a round whose previous round has its labels here.
@@ -48,55 +51,57 @@ class LabelStore:
             self._first_unchecked_round += 1
         return None
 
-    def read_labels(self, round_number: int) -> Vector | None:
-        vector = self._vectors.pop(round_number, None)
-        if vector is None:
-            encoded = self._read_row(round_number)
-            if encoded is None or not self.has_labels(round_number):
-                return None
-            vector = self._decode_labels(round_number, encoded)
-        self._cache_vector(round_number, vector)
-        return vector
+    def read_labels(self, round_number: int) -> Labels | None:
+        labels = self._cached.pop(round_number, None) or self._load_labels(round_number)
+        if labels is not None:
+            self._cache_labels(round_number, labels)
+        return labels
 
-    def fetch_labels(self, round_number: int) -> Vector | None:
+    def fetch_labels(self, round_number: int) -> Labels | None:
         """Return the labels of a final round, or start fetching them and return None."""
-        if (missing_round := self._find_missing_row(round_number)) is None:
-            return self.read_labels(round_number)
-        self._fetches.demand_value(missing_round, lambda: self._create_fetch(missing_round))
-        return None
+        labels = self.read_labels(round_number)
+        if (missing_round := self._find_missing_row(round_number)) is not None:
+            self._fetches.demand_value(missing_round, lambda: self._create_fetch(missing_round))
+        return labels
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
         if round_number > 1 and self.fetch_labels(round_number - 1) is None:
             return None
         return self.get_codec(round_number)
 
-    def verify_labels(self, round_number: int, encoded: EncodedLabels, digest: bytes) -> Vector:
-        """Decode labels from another peer, and compare them with the `digest` of a decision."""
-        if encoded.is_delta and round_number > 1 and not self.has_labels(round_number - 1):
+    def verify_labels(self, round_number: int, encoded: EncodedLabels, final: Final) -> Labels:
+        """Decode labels, and raise `RemoteProtocolError` unless they are those of `final`."""
+        if self._lacks_base(round_number, encoded):
             raise RemoteProtocolError(f"round {round_number}: got a delta, expected all labels")
+        settings, codec = self._settings, self.get_codec(round_number if encoded.is_delta else 1)
         try:
-            vector = self._decode_labels(round_number, encoded)
+            labels = decode_labels(
+                encoded.payload, codec, 0, settings.probe_count, settings.minimum_label_votes
+            )
         except DecodeError as error:
             raise RemoteProtocolError(f"round {round_number}: invalid labels: {error}") from error
-        if compute_vector_digest(vector) != digest:
+        digests = (compute_vector_digest(labels.vector), labels.compute_exponents_digest())
+        if digests != (final.labels_digest, final.count_exponents_digest):
             raise RemoteProtocolError(f"round {round_number}: labels do not match their digest")
-        return vector
+        return labels
 
-    def store_labels(self, round_number: int, encoded: EncodedLabels, vector: Vector) -> None:
+    def store_labels(self, round_number: int, encoded: EncodedLabels, labels: Labels) -> None:
         if encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
-            encoded = self._encode_keyframe(vector)
+            encoded = self._encode_keyframe(labels)
         self._disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
-        self._cache_vector(round_number, vector)
+        self._corrupt_rounds.discard(round_number)
+        self._cache_labels(round_number, labels)
         self._fetches.pop(round_number, None)
         self._outbox.notify_progress()
 
     def export_labels(self, round_number: int, has_previous: bool) -> EncodedLabels | None:
         """Return the labels in a form that a peer with or without the previous ones can decode."""
+        if (labels := self.read_labels(round_number)) is None:
+            return None
         encoded = self._read_row(round_number)
         if encoded is None or not encoded.is_delta or has_previous:
             return encoded
-        vector = self.read_labels(round_number)
-        return None if vector is None else self._encode_keyframe(vector)
+        return self._encode_keyframe(labels)
 
     def handle_request(self, sender: int, request: LabelsRequest) -> None:
         encoded = self.export_labels(request.round_number, request.has_previous)
@@ -108,13 +113,11 @@ class LabelStore:
         if (fetch := self._fetches.get(round_number)) is None:
             return
         # A delta without its base answers a request of an earlier process with another disk.
-        if encoded is None or (
-            encoded.is_delta and round_number > 1 and not self.has_labels(round_number - 1)
-        ):
+        if encoded is None or self._lacks_base(round_number, encoded):
             fetch.handle_refusal(sender)
             return
-        digest = self._history.get_final(round_number)[1].labels_digest
-        self.store_labels(round_number, encoded, self.verify_labels(round_number, encoded, digest))
+        _, final = self._history.get_final(round_number)
+        self.store_labels(round_number, encoded, self.verify_labels(round_number, encoded, final))
         self._disk.request_sync()
         self._outbox.count_mark(Mark.LABELS_FETCHED)
 
@@ -137,7 +140,7 @@ class LabelStore:
         The base of a delta is absent only if damage to the disk has destroyed it.
         """
         while (
-            round_number not in self._vectors and not 0 < round_number < self._first_unchecked_round
+            round_number not in self._cached and not 0 < round_number < self._first_unchecked_round
         ):
             if (encoded := self._read_row(round_number)) is None:
                 return round_number
@@ -146,24 +149,44 @@ class LabelStore:
             round_number -= 1
         return None
 
+    def _lacks_base(self, round_number: int, encoded: EncodedLabels) -> bool:
+        return encoded.is_delta and round_number > 1 and self.read_labels(round_number - 1) is None
+
+    def _load_labels(self, round_number: int) -> Labels | None:
+        """A row that contradicts its decision counts as missing, and so is fetched again."""
+        is_final = round_number <= self._history.last_final_round
+        encoded = self._read_row(round_number) if is_final else None
+        if encoded is None or self._lacks_base(round_number, encoded):
+            return None
+        try:
+            return self.verify_labels(
+                round_number, encoded, self._history.get_final(round_number)[1]
+            )
+        except RemoteProtocolError:
+            self._corrupt_rounds.add(round_number)
+            self._first_unchecked_round = min(self._first_unchecked_round, round_number)
+            return None
+
     def _read_row(self, round_number: int) -> EncodedLabels | None:
         row = self._disk.read_row(Key(Table.LABELS, round_number))
-        return None if row is None else decode_value(row, EncodedLabels)
+        if row is None or round_number in self._corrupt_rounds:
+            return None
+        return decode_value(row, EncodedLabels)
 
     def _build_codec(self, round_number: int) -> VectorCodec:
         reference = self.read_labels(round_number - 1) if round_number > 1 else None
         assert round_number <= 1 or reference is not None
         settings = self._settings
-        return VectorCodec(settings.probe_count, settings.class_count, reference)
+        return VectorCodec(
+            settings.probe_count,
+            settings.class_count,
+            None if reference is None else reference.vector,
+        )
 
-    def _decode_labels(self, round_number: int, encoded: EncodedLabels) -> Vector:
-        codec = self.get_codec(round_number if encoded.is_delta else 1)
-        return codec.decode_labels(encoded.payload, 0, self._settings.probe_count)
+    def _encode_keyframe(self, labels: Labels) -> EncodedLabels:
+        return EncodedLabels(is_delta=False, payload=encode_labels(labels, self.get_codec(1)))
 
-    def _encode_keyframe(self, vector: Vector) -> EncodedLabels:
-        return EncodedLabels(is_delta=False, payload=self.get_codec(1).encode_labels(vector))
-
-    def _cache_vector(self, round_number: int, vector: Vector) -> None:
-        self._vectors[round_number] = vector
-        if len(self._vectors) > CACHED_VECTOR_COUNT:
-            del self._vectors[next(iter(self._vectors))]
+    def _cache_labels(self, round_number: int, labels: Labels) -> None:
+        self._cached[round_number] = labels
+        if len(self._cached) > CACHED_ROUND_COUNT:
+            del self._cached[next(iter(self._cached))]

@@ -20,6 +20,7 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
         participants=list(final.participants),
         labels_digest=final.labels_digest.hex(),
         tally_digest=final.tally_digest.hex(),
+        count_exponents_digest=final.count_exponents_digest.hex() or None,
         tally_part_starts=epoch.graph.tally_part_starts,
         tally_digest_radix=settings.gather_radix,
         cohorts={

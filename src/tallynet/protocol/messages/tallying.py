@@ -6,6 +6,7 @@ from tallynet.protocol.messages.base import TallyMessage
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.permission import TallyPermission
 
 
 class ClosedSetRequest(TallyMessage, tag=40):
@@ -22,6 +23,7 @@ class TaskRequest(TallyMessage, tag=42):
     unreachable: PeerSet
     job_id: Natural  # tells a new read of an old round from a repeat of the last request
     is_substitute_allowed: bool
+    permission: TallyPermission | None = None  # of the read that causes the request
 
 
 class TaskResult(TallyMessage, tag=43):

@@ -35,6 +35,7 @@ class Final(Struct, frozen=True, array_like=True, tag=1):
     labels_digest: bytes
     tally_digest: bytes
     closed_set_checksums: tuple[Natural, ...]  # by cell; see `compute_closed_set_checksum`
+    count_exponents_digest: bytes = b""  # empty if `minimum_label_votes` is 1
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=2):

@@ -1,4 +1,4 @@
-"""The operator's Ed25519 signature on a join or a removal.
+"""The operator's Ed25519 signature on a join, a removal or a permission.
 
 A change is stored as an array, in JSON files as well as in MessagePack. The signature covers that
 array with an empty signature, and without those fields at its end that follow the signature and
@@ -12,9 +12,16 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.records.permission import TallyPermission
 
 Change = Member | Removal
-SignedChange = TypeVar("SignedChange", Member, Removal)
+SignedChange = TypeVar("SignedChange", Member, Removal, TallyPermission)
+
+_CONTEXTS = {
+    Member: "tallynet member",
+    Removal: "tallynet removal",
+    TallyPermission: "tallynet tally",
+}
 
 
 def sign_change(
@@ -26,7 +33,9 @@ def sign_change(
     return msgspec.structs.replace(change, signature=signature)
 
 
-def verify_change(change: Change, operator_public_key: bytes, genesis_digest: bytes) -> bool:
+def verify_change(
+    change: Change | TallyPermission, operator_public_key: bytes, genesis_digest: bytes
+) -> bool:
     """Return whether the operator signed `change` for the network `genesis_digest`."""
     try:
         key = Ed25519PublicKey.from_public_bytes(operator_public_key)
@@ -36,8 +45,8 @@ def verify_change(change: Change, operator_public_key: bytes, genesis_digest: by
     return True
 
 
-def _encode_signed_content(change: Change, genesis_digest: bytes) -> bytes:
-    context = "tallynet member" if isinstance(change, Member) else "tallynet removal"
+def _encode_signed_content(change: Change | TallyPermission, genesis_digest: bytes) -> bytes:
+    context = next(text for kind, text in _CONTEXTS.items() if isinstance(change, kind))
     values = list(msgspec.structs.astuple(change))
     signature_index = change.__struct_fields__.index("signature")
     values[signature_index] = b""

@@ -24,7 +24,7 @@ from tallynet.protocol.messages.history import EncodedLabels
 from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.tally.vector import Vector
+from tallynet.tally.labels import Labels
 
 CELL_LOG = b"cell"
 FLEET_LOG = b"fleet"
@@ -68,7 +68,7 @@ class DurableAcceptor:
 class _VerifiedEntry(NamedTuple):
     entry: bytes
     proposal: Proposal
-    labels: Vector | None
+    labels: Labels | None
 
 
 class FleetAcceptor(DurableAcceptor):
@@ -114,7 +114,7 @@ class FleetAcceptor(DurableAcceptor):
             return False
         return True
 
-    def find_proposal(self, decision_hash: bytes) -> tuple[Proposal, Vector | None] | None:
+    def find_proposal(self, decision_hash: bytes) -> tuple[Proposal, Labels | None] | None:
         """Return the proposal with this hash and its labels, if this peer has seen it."""
         if self._verified is None and self.state.log.entries:
             self.verify_entry(self.state.log.entries[0])
@@ -123,7 +123,7 @@ class FleetAcceptor(DurableAcceptor):
             return None
         return verified.proposal, verified.labels
 
-    def _verify_proposal(self, proposal: Proposal) -> Vector | None:
+    def _verify_proposal(self, proposal: Proposal) -> Labels | None:
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
         decision.check_position(epoch.position)
         self._verifier.require_signatures(list_changes(decision))
@@ -141,4 +141,4 @@ class FleetAcceptor(DurableAcceptor):
         if shortfall := epoch.registry.find_shortfall(outcome.participants, self._settings):
             raise RemoteProtocolError(shortfall)
         encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
-        return self._labels.verify_labels(epoch.round_number, encoded, outcome.labels_digest)
+        return self._labels.verify_labels(epoch.round_number, encoded, outcome)

@@ -22,6 +22,7 @@ class PeerStatus(Status, frozen=True):
     task_digest: str
     genesis_digest: str
     storage_error: str | None  # why the peer cannot write to its disk
+    minimum_label_votes: int = 1
     remedy: str = ""  # what an operator can do about `cause`
 
 

@@ -60,11 +60,23 @@ _OPERATIONS = {
         {**_READ_ERRORS, 404: "not_final"},
         ("timeout",),
     ),
+    ("get", "/v1/rounds/{round}/count-exponents"): _Operation(
+        "Get floor(log2(votes / minimum_label_votes)) of each label, or -1, as int8 values.",
+        {200: BINARY_TYPE},
+        {**_READ_ERRORS, 404: "not_final, no_counts"},
+        ("timeout",),
+    ),
     ("get", "/v1/rounds/{round}/tally"): _Operation(
         "Get rows start to stop - 1 of the final tally, for scipy.sparse.load_npz.",
         {200: BINARY_TYPE},
-        {**_READ_ERRORS, 404: "not_final", 410: "expired", 503: "catching_up, unavailable"},
-        ("start", "stop", "timeout"),
+        {
+            **_READ_ERRORS,
+            403: "permission_required",
+            404: "not_final",
+            410: "expired",
+            503: "catching_up, unavailable",
+        },
+        ("start", "stop", "permission", "timeout"),
     ),
     ("get", "/v1/decisions/{height}"): _Operation(
         "Get a decision. Its SHA-256 is the previous_hash of the next one.",
@@ -110,6 +122,7 @@ _PARAMETER_SCHEMAS = {
     "height": {"type": "integer", "format": "int64", "minimum": 1, "maximum": MAX_NUMBER},
     "start": {"type": "integer", "minimum": 0},
     "stop": {"type": "integer", "minimum": 0},
+    "permission": {"type": "string"},
     "task_digest": {"type": "string"},
     "timeout": {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS},
 }

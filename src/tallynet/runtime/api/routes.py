@@ -11,6 +11,7 @@ import msgspec
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import verify_change
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
@@ -30,6 +31,7 @@ from tallynet.runtime.api.remedies import REMEDIES, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 from tallynet.tally.histogram import Tally
+from tallynet.tally.labels import Labels
 from tallynet.tally.vector import (
     ClassRangeError,
     VectorLengthError,
@@ -67,6 +69,7 @@ class Routes:
             Route("PUT", "/v1/rounds/{round}/vote", self.put_vote),
             Route("GET", "/v1/rounds/{round}", self.get_record),
             Route("GET", "/v1/rounds/{round}/labels", self.get_labels),
+            Route("GET", "/v1/rounds/{round}/count-exponents", self.get_count_exponents),
             Route("GET", "/v1/rounds/{round}/tally", self.get_tally),
             Route("GET", "/v1/decisions/{height}", self.get_decision),
             Route("GET", "/v1/genesis", self.get_genesis),
@@ -84,6 +87,7 @@ class Routes:
                 probe_count=self._settings.probe_count,
                 class_count=self._settings.class_count,
                 averaged_probe_count=self._settings.averaged_probe_count,
+                minimum_label_votes=self._settings.minimum_label_votes,
                 task_digest=self._settings.task_digest,
                 genesis_digest=self._driver.directory.genesis_digest.hex(),
                 storage_error=self._driver.storage_error,
@@ -126,6 +130,15 @@ class Routes:
         return build_json_response(record)
 
     async def get_labels(self, request: Request) -> Response:
+        return Response(serialize_vector((await self._fetch_labels(request)).vector), BINARY_TYPE)
+
+    async def get_count_exponents(self, request: Request) -> Response:
+        if (exponents := (await self._fetch_labels(request)).count_exponents) is None:
+            message = "the labels have no count exponents, because minimum_label_votes is 1"
+            raise ApiError(404, "no_counts", message)
+        return Response(exponents.tobytes(), BINARY_TYPE)
+
+    async def _fetch_labels(self, request: Request) -> Labels:
         round_number = parse_path_number(request, "round")
         labels = await self._fetch_final_result(
             round_number,
@@ -135,11 +148,12 @@ class Routes:
         if labels is None:
             message = f"the labels of round {round_number} are being fetched from other peers"
             raise ApiError(503, "catching_up", message)
-        return Response(serialize_vector(labels), BINARY_TYPE)
+        return labels
 
     async def get_tally(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         start, stop = parse_row_range(request, self._settings.probe_count)
+        permission = self._check_permission(round_number, request.query.get("permission"))
 
         def read_tallies() -> list[Tally] | None:
             if not self._peer.is_retained(round_number):
@@ -147,7 +161,7 @@ class Routes:
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
             if start == stop:
                 return []
-            tally = self._peer.read_tally(round_number, start, stop, time.monotonic())
+            tally = self._peer.read_tally(round_number, start, stop, time.monotonic(), permission)
             return None if tally is None else [tally]
 
         tallies = await self._fetch_final_result(round_number, parse_timeout(request), read_tallies)
@@ -195,6 +209,20 @@ class Routes:
             return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
         except OSError as error:  # the process has no free file descriptor
             raise ApiError(503, "unavailable", f"cannot read the metrics: {error}") from error
+
+    def _check_permission(self, round_number: int, text: str | None) -> TallyPermission | None:
+        try:
+            permission = TallyPermission.parse_text(text) if text else None
+        except ValueError as error:
+            raise ApiError(403, "permission_required", str(error)) from error
+        if not self._peer.is_tally_permitted(round_number, permission):
+            message = (
+                f"labels need {self._settings.minimum_label_votes} votes, so the tally needs the "
+                f"operator's permission for round {round_number} and peer "
+                f"{self._driver.directory.config.member.index}; `tallynet round permit` signs it"
+            )
+            raise ApiError(403, "permission_required", message)
+        return permission
 
     def _check_task(self, task_digest: str | None) -> None:
         if task_digest not in (None, expected := self._settings.task_digest):

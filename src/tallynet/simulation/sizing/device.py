@@ -231,7 +231,8 @@ class Device:
             if request.is_submitting:
                 self._poll_vote(request, now)
             if request.labels is None and self.peer.last_final_round >= request.round_number:
-                request.labels = self.peer.read_labels(request.round_number, now)
+                labels = self.peer.read_labels(request.round_number, now)
+                request.labels = None if labels is None else labels.vector
                 if request.labels is not None:
                     request.labels_time = self._charge_cpu(cpu.HTTP_REQUEST_SECONDS)
                     request.labels_step = self._record_step("labels", self._step)

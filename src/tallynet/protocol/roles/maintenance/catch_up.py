@@ -145,8 +145,8 @@ class CatchUp:
         if encoded is None or (encoded.is_delta and not is_next_round):
             self._buffered = []  # the page answers a request of an earlier process
             return False
-        vector = self._labels.verify_labels(round_number, encoded, final.labels_digest)
-        self._labels.store_labels(round_number, encoded, vector)
+        labels = self._labels.verify_labels(round_number, encoded, final)
+        self._labels.store_labels(round_number, encoded, labels)
         return True
 
     def _send_gossip(self) -> None:

@@ -20,6 +20,7 @@ from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.routing.router import Router, send_routed_reply
 from tallynet.protocol.services.tallying.height_states import HeightState
+from tallynet.tally.labels import encode_labels
 from tallynet.tally.vector import compute_vector_digest
 
 
@@ -152,9 +153,13 @@ class Supervisor:
         ):
             return None
         final = Final(
-            self.admitted, compute_vector_digest(output.labels), output.digest, closed_set_checksums
+            self.admitted,
+            compute_vector_digest(output.labels.vector),
+            output.digest,
+            closed_set_checksums,
+            output.labels.compute_exponents_digest(),
         )
-        return final, self._height_state.codec.encode_labels(output.labels)
+        return final, encode_labels(output.labels, self._height_state.codec)
 
     def find_abort_cause(self) -> tuple[Mark, str] | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""

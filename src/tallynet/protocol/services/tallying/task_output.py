@@ -3,8 +3,6 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
-import numpy as np
-
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKind
@@ -13,8 +11,15 @@ from tallynet.protocol.records.decision import hash_digests
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally, concatenate_tallies, merge_tallies
+from tallynet.tally.labels import (
+    Labels,
+    concatenate_labels,
+    decode_labels,
+    elect_labels,
+    encode_labels,
+)
 from tallynet.tally.tally_codec import decode_tally, encode_tally
-from tallynet.tally.vector import DecodeError, Vector
+from tallynet.tally.vector import DecodeError
 
 
 @dataclass(frozen=True)
@@ -24,7 +29,7 @@ class Output:
     voter_count: int
     closed_set_checksum: int  # names the closed sets whose votes it counts
     tally: Tally | None = None
-    labels: Vector | None = None
+    labels: Labels | None = None
     digest: bytes = b""
 
     def select_edge(self, edge: Edge) -> "Output":
@@ -50,10 +55,11 @@ def combine_inputs(
         return None
     first = Output(inputs[0].voter_count, inputs[0].closed_set_checksum)
     if kind is TaskKind.LABEL:
-        labels = None if is_decided else tallies[0].compute_labels(settings.first_averaged_probe)
+        rule = (settings.first_averaged_probe, settings.minimum_label_votes)
+        labels = None if is_decided else elect_labels(tallies[0], *rule)
         return replace(first, labels=labels, digest=tallies[0].compute_digest())
     parts = [item.labels for item in inputs if item.labels is not None]
-    labels = np.concatenate(parts) if len(parts) == len(inputs) else None
+    labels = concatenate_labels(parts) if len(parts) == len(inputs) else None
     return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))
 
 
@@ -80,20 +86,23 @@ def encode_output(
     if output.tally is not None:
         payload = encode_tally(output.tally, codec)
     else:
-        payload = b"" if output.labels is None else codec.encode_labels(output.labels, edge.start)
+        payload = b"" if output.labels is None else encode_labels(output.labels, codec, edge.start)
     return TaskResult(
         *heights, edge, output.voter_count, output.closed_set_checksum, payload, output.digest
     )
 
 
-def decode_output(result: TaskResult, kind: TaskKind, codec: VectorCodec) -> Output:
+def decode_output(
+    result: TaskResult, kind: TaskKind, codec: VectorCodec, settings: Settings
+) -> Output:
     _, start, stop = result.edge
     output = Output(result.voter_count, result.closed_set_checksum, digest=result.digest)
     try:
         if kind in (TaskKind.LABEL, TaskKind.GATHER):
             if result.subject_height < result.height:
                 return output
-            return replace(output, labels=codec.decode_labels(result.payload, start, stop))
+            labels = decode_labels(result.payload, codec, start, stop, settings.minimum_label_votes)
+            return replace(output, labels=labels)
         tally = decode_tally(result.payload, start, stop, result.voter_count, codec)
     except DecodeError as error:
         raise RemoteProtocolError(f"invalid output of {result.edge}: {error}") from error

@@ -19,6 +19,7 @@ from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_output import (
@@ -47,6 +48,7 @@ class _Job:
     demand_expiry: float = -math.inf
     unreachable: PeerSet = NO_PEERS
     is_substitute_allowed: bool = True
+    permission: TallyPermission | None = None
     executors: dict[Edge, int] = field(default_factory=dict)  # of the inputs, as last selected
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
@@ -105,10 +107,13 @@ class TaskRunner:
         job.is_substitute_allowed = is_substitute_allowed
         self._demand_job(job, unreachable)
 
-    def read_rows(self, start: int, stop: int, tally_digest: bytes) -> Tally | None:
+    def read_rows(
+        self, start: int, stop: int, tally_digest: bytes, permission: TallyPermission | None
+    ) -> Tally | None:
         """Return rows of the tally that has `tally_digest`, or demand them and return None."""
         if (job := self._jobs.get(range(start, stop))) is None:
             job = self._add_job(range(start, stop), self._graph.list_read_edges(start, stop))
+        job.permission = permission
         self._demand_job(job, NO_PEERS)
         if job.output is not None and job.output.digest != tally_digest:
             self._outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
@@ -121,6 +126,7 @@ class TaskRunner:
         job = self._get_job(request.edge.task)
         job.subscribers[sender, request.edge] = 0 if self._is_current else request.job_id
         job.is_substitute_allowed = request.is_substitute_allowed
+        job.permission = request.permission
         self._demand_job(job, request.unreachable)
         self._publish_output(job)
 
@@ -130,7 +136,7 @@ class TaskRunner:
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; there are fewer peers")
         if self._find_waiting_jobs(result.edge):
             kind = self._graph.get_kind(result.edge.task)
-            self._add_input(result.edge, decode_output(result, kind, self._codec))
+            self._add_input(result.edge, decode_output(result, kind, self._codec, self._settings))
 
     def check_timeouts(self) -> None:
         now = self._clock.now
@@ -213,6 +219,7 @@ class TaskRunner:
                 unreachable,
                 job.job_id,
                 job.is_substitute_allowed,
+                job.permission,
             )
             self._outbox.send_message(executor, request)
 
