@@ -11,7 +11,7 @@ from tallynet.cluster.processes import build_peer_command, stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.protocol.records.decision import Decision
-from tallynet.protocol.services.membership import agent
+from tallynet.protocol.services.membership import pending_changes
 from tallynet.runtime.keys import generate_peer_key
 from tallynet.simulation.scenario import build_member
 from tests.cluster.support import (
@@ -111,7 +111,7 @@ def test_thousands_of_certificates_are_signed_and_revoked(create_running_cluster
 
 
 def test_joins_above_the_limit_follow_in_later_decisions(monkeypatch):
-    monkeypatch.setattr(agent, "MAX_JOINS_PER_DECISION", 3)
+    monkeypatch.setattr(pending_changes, "MAX_JOINS_PER_DECISION", 3)
     simulation = start_network(5)
 
     join_peers(simulation, 8)

@@ -57,7 +57,7 @@ def test_restart_of_all_peers_causes_no_abort(peer_count, crash_delay):
 
 
 def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
-    simulation = start_network(6, Timing(membership_delay_seconds=1))
+    simulation = start_network(7, Timing(membership_delay_seconds=1))
     client, first_vector = simulation.clients[0], [1] * PROBE_COUNT
     client.set_vector(1, first_vector)
     admit_votes(simulation, [0])
@@ -69,7 +69,7 @@ def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
     admit_votes(simulation, [0])
 
     join_peers(simulation, 1)
-    final_round = run_round(simulation, range(7))
+    final_round = run_round(simulation, range(8))
 
     assert final_round.decision.attempt == 2
     assert final_round.counted[0] == get_vote_id(hash_integers(first_vector))
@@ -180,3 +180,30 @@ def test_new_cell_leader_carries_no_vote_that_is_already_admitted():
     simulation.scheduler.advance_time(20)
 
     assert (epoch.attempt, simulation.count_marks()[Mark.VOTE_CARRIED]) == (2, 0)
+
+
+def test_votes_are_carried_over_although_all_of_their_voters_are_offline():
+    simulation = start_network(10, Timing(membership_delay_seconds=1), holders_per_cell=5)
+    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    join_peers(simulation, 1)
+    simulation.scheduler.advance_time(30)
+
+    assert len(list_abort_reasons(simulation)) == 1
+    assert get_status(simulation, get_status(simulation, 10).cell_leader).progress.vote_count == 1
+
+
+def test_vote_that_the_quorum_needs_is_carried_over_once_its_holders_return():
+    members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
+    cell = simulation.chain.epoch.layout.cells[0]
+    offline_voter, absent_holders = cell.other_voters[0], cell.holders[:6]
+    admit_votes(simulation, [offline_voter])
+    simulation.stop_peers([offline_voter, *absent_holders])
+    submit_votes(simulation, list_running_peers(simulation)[:11])  # the quorum is 12
+    simulation.scheduler.advance_time(60)
+    assert (len(list_abort_reasons(simulation)), simulation.last_final_round) == (1, 0)
+    start_peers(simulation, absent_holders)
+
+    assert offline_voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted

@@ -1,5 +1,6 @@
 """Removals and registry changes while peers fail."""
 
+import pytest
 from msgspec import structs
 
 from tallynet.protocol.environment.marks import Mark
@@ -11,6 +12,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     get_status,
     join_peers,
+    list_running_peers,
     run_round,
     start_network,
     start_peers,
@@ -108,3 +110,33 @@ def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers(
 
     assert get_status(simulation, child).last_final_round == 1
     assert get_status(simulation, leader).height == height
+
+
+@pytest.mark.parametrize(("peer_count", "failed_count"), [(3, 1), (5, 2)])
+def test_failed_peers_can_be_replaced_by_joins_and_a_removal(peer_count, failed_count):
+    simulation = start_network(peer_count, FIXED_RATES)
+    simulation.stop_peers(range(failed_count))
+    run_round(simulation, list_running_peers(simulation))
+    join_peers(simulation, failed_count)
+    run_round(simulation, list_running_peers(simulation))
+    simulation.request_removal(simulation.nodes[peer_count].process, range(failed_count))
+
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == peer_count
+    simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@pytest.mark.parametrize("run_seconds", [1, 4, 8])
+def test_devices_that_exit_while_they_join_never_cost_the_quorum(run_seconds, is_silent):
+    simulation = start_network(14, FIXED_RATES)
+    simulation.stop_peers(range(2))
+    devices = range(14, 24)
+    for index in devices:
+        simulation.add_node(build_member(index)).start_process()
+    simulation.scheduler.advance_time(run_seconds)
+    simulation.cut_off_peers(devices).is_buffering = is_silent
+    simulation.stop_peers([] if is_silent else devices)
+    simulation.scheduler.advance_time(60)
+
+    assert len(simulation.registered) <= (14 if run_seconds == 1 else 20)
+    assert len(run_round(simulation, range(2, 14)).counted) == 12

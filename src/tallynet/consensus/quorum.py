@@ -57,6 +57,11 @@ class QuorumRule:
     # half of the members, so that one member of every earlier quorum still has its disk.
     wipe_tolerance: int = 0
 
+    def count_spare(self, responders: Responders) -> int:
+        """Return how many of `responders` could be wiped or lost while the rest are a majority."""
+        margin = min(len(responders.restarted), self.rollback_tolerance)
+        return len(responders.members & self.members) - (len(self.members) // 2 + 1) - margin
+
     def is_quorum(self, responders: Responders, unreachable: PeerSet) -> bool:
         """Return whether `responders` suffice.
 

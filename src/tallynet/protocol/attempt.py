@@ -23,6 +23,7 @@ from tallynet.protocol.messages.dispersal import (
     CarryRequest,
     DeltaUpload,
     DispersalRequest,
+    LeadRequest,
     Receipts,
     StoreFragments,
     Upload,
@@ -49,6 +50,7 @@ from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
+from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.voter.leader_contacts import LeaderContacts
 from tallynet.protocol.roles.voter.uploader import Uploader
@@ -75,6 +77,7 @@ class Attempt:
         height_states: HeightStates,
         bases: UploadBases,
         get_measured_uplink: Callable[[], int],
+        repair: Repair,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -96,7 +99,9 @@ class Attempt:
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
-        self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, labels)
+        self.relay = Relay(
+            environment, detector, epoch, self.fleet_acceptor, labels, lambda: repair.is_taking_over
+        )
         bases.remove_old_bases(epoch.height)
         self._disperser = Disperser(environment, detector, epoch, cell, height_state.codec, bases)
         self._uploader = Uploader(environment, detector, epoch, cell, self._disperser, bases)
@@ -116,7 +121,7 @@ class Attempt:
         )
         self._contacts = LeaderContacts(environment, detector, height, cell)
         self._migration = VoteMigration(
-            environment, detector, epoch, cell, height_states, self._disperser
+            environment, detector, disk, epoch, cell, height_states, self._disperser
         )
         self._router = router = Router(environment, detector, epoch)
         self.cell_leader = CellLeader(
@@ -136,6 +141,7 @@ class Attempt:
             StoreFragments: self.holder.handle_fragments,
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: self._handle_dispersal_request,
+            LeadRequest: self.cell_leader.handle_lead_request,
             CarryRequest: self._migration.handle_request,
             CarryReply: self.cell_leader.handle_carry_reply,
             CellRequest: self.holder.handle_request,
@@ -171,6 +177,8 @@ class Attempt:
     def check_timeouts(self) -> None:
         if self.is_ready:
             self.voter.check_timeouts()
+            if self.voter.state == "none":
+                self._migration.request_leader()
         else:
             self._send_freshness_request()
         self._disperser.check_timeouts()

@@ -100,7 +100,9 @@ class Status(Struct, frozen=True):
     peer: int
     state: Literal["catching_up", "ready"]
     last_final_round: int
-    first_missing_round: int | None  # the first final round whose labels this peer has yet to fetch
+    # The first round of which this peer has yet to fetch its share: labels, fragments or the cell's
+    # log. None only if the peer is ready; another peer's disk may then be replaced.
+    first_missing_round: int | None
     attempt: int
     height: int
     registered_count: int

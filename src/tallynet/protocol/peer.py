@@ -48,6 +48,7 @@ from tallynet.protocol.interface import (
     VoteState,
 )
 from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
     Decided,
     EncodedLabels,
@@ -127,7 +128,9 @@ class Peer:
             environment, detector, random, history, self._labels, self._apply_decisions
         )
         self._membership = MembershipAgent(environment, detector, verifier, history)
-        self._repair = Repair(environment, disk, history, self._labels, self._height_states)
+        self._repair = Repair(
+            environment, detector, disk, history, self._freshness, self._labels, self._height_states
+        )
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(environment, detector, random, history)
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
@@ -140,6 +143,8 @@ class Peer:
             HistoryPage: self._verifier.guard_handler(self._catch_up.handle_page),
             LabelsRequest: self._labels.handle_request,
             LabelsReply: self._labels.handle_reply,
+            CellLogRequest: self._repair.handle_log_request,
+            CellLogReply: self._repair.handle_log_reply,
             FreshnessReply: self._handle_freshness_reply,
             ForwardedReply: self._forward_reply,
             MeasurementRequest: self._meter.handle_request,
@@ -250,7 +255,7 @@ class Peer:
             peer=self._identity.index,
             state="ready" if self.is_ready else "catching_up",
             last_final_round=self.last_final_round,
-            first_missing_round=self._labels.find_missing_round(),
+            first_missing_round=self._find_missing_round(),
             attempt=epoch.attempt,
             height=epoch.height,
             registered_count=len(epoch.registry.members),
@@ -323,10 +328,10 @@ class Peer:
     def read_removal(self, peer: int) -> Removal:
         return self._history.read_removal(peer)
 
-    def submit_changes(self, joins: list[Member], removals: list[Removal], now: float) -> None:
+    def submit_removals(self, removals: list[Removal], now: float) -> None:
         """The caller has verified the operator's signatures."""
         self._clock.advance_time(now)
-        self._membership.submit_changes(joins, removals)
+        self._membership.submit_removals(removals)
 
     @property
     def _is_write_stalled(self) -> bool:
@@ -349,6 +354,10 @@ class Peer:
         if counted_id == get_vote_id(vote.digest):
             return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
         return VoteResult(VoteState.ALREADY_VOTED)
+
+    def _find_missing_round(self) -> int | None:
+        round_number = self._repair.find_missing_round()
+        return round_number or (None if self.is_ready else self.last_final_round + 1)
 
     def _find_unsuspected(self, candidates: Iterable[int]) -> int | None:
         return next((p for p in candidates if p not in self._detector.suspected), None)
@@ -435,9 +444,11 @@ class Peer:
         history.append_decisions(decisions)
         for round_number in range(first_retained_round, history.first_retained_round):
             archive_closed_sets(self._disk, history.list_heights(round_number)[-1])
+        self._freshness.handle_decisions(decisions)
         self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._heartbeats.handle_new_height()
+        self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt()
         outcome = decisions[0].outcome
         if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:
@@ -476,6 +487,7 @@ class Peer:
             self._height_states,
             self._bases,
             self._meter.get_measured_uplink,
+            self._repair,
         )
 
     def _truncate_tables(self) -> None:

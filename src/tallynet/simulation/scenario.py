@@ -222,9 +222,8 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
         tally_timeout_seconds=random.choice([10, 30, 300]),
         carry_timeout_seconds=random.choice([10, 60]),
         membership_delay_seconds=random.choice([5, 60]),
-        repair_delay_seconds=(repair_delay_seconds := random.choice([5, 600])),
-        settling_delay_seconds=repair_delay_seconds / 10,
-        repair_interval_seconds=random.choice([3, 30]),
+        repair_delay_seconds=random.choice([5, 600]),
+        repair_interval_seconds=random.choice([0.5, 2]),
         # The links have no rate, so a measurement ends the roles of thin peers.
         measurement_interval_seconds=random.choice([0, 0, 20, 3_600]),
     )

@@ -89,7 +89,7 @@ class Simulation:
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
         removals = [self.sign_change(Removal(peer)) for peer in peers]
-        process.peer.submit_changes([], removals, process.clock.read_time())
+        process.peer.submit_removals(removals, process.clock.read_time())
         process.request_flush()
 
     def count_marks(self) -> Counter[Mark]:

@@ -5,6 +5,7 @@ from array import array
 from dataclasses import dataclass
 from functools import lru_cache
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
@@ -95,13 +96,16 @@ class History:
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
             reachable = placed = registry.indices
-            placement_height = height
+            placement_height, leaving = height, NO_PEERS
         else:
             previous, heights = self.get_decision(height - 1), self._placement_heights
             position, reachable = previous.compute_next_position(), previous.reachable
             placement_height = heights[bisect.bisect(heights, height) - 1]
-            placed = self.get_decision(placement_height - 1).reachable
-        layout = build_layout(settings, build_placement(settings, registry, placed), reachable)
+            rebalance, leaving = self.get_decision(placement_height - 1), previous.leaving
+            placed = rebalance.reachable - rebalance.leaving
+        layout = build_layout(
+            settings, build_placement(settings, registry, placed), reachable, leaving
+        )
         graph = build_task_graph(settings, layout)
         return Epoch(*position, registry, layout, graph, placement_height)
 

@@ -1,5 +1,6 @@
 """The final labels of all rounds. Those that this peer missed are fetched when they are needed."""
 
+from collections.abc import Iterator
 from functools import lru_cache
 
 from tallynet.protocol.chain.history import History
@@ -128,7 +129,7 @@ class LabelStore:
         return Fetch(
             self._environment,
             self._detector,
-            lambda: self._history.epoch.layout.iterate_sources(self._index, self._clock.now),
+            self._iterate_sources,
             lambda: LabelsRequest(
                 self._history.height, round_number, self.has_labels(round_number - 1)
             ),
@@ -166,6 +167,15 @@ class LabelStore:
             self._corrupt_rounds.add(round_number)
             self._first_unchecked_round = min(self._first_unchecked_round, round_number)
             return None
+
+    def _iterate_sources(self) -> Iterator[int]:
+        """Yield peers that accept connections, then outbound-only ones that are connected."""
+        epoch, now = self._history.epoch, self._clock.now
+        yield from epoch.layout.iterate_sources(self._index, now)
+        start_time = now - self._environment.identity.timing.demand_lease_seconds
+        for index, member in epoch.registry.members.items():
+            if not member.accepts_inbound and self._detector.was_heard_since(index, start_time):
+                yield index
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:
         row = self._disk.read_row(Key(Table.LABELS, round_number))

@@ -44,6 +44,8 @@ class Mark(enum.Enum):
     ABORTED_FOR_RENEWAL = enum.auto()
     UPLINK_CORRECTED = enum.auto()
     REMOVAL_REFUSED = enum.auto()
+    REMOVAL_DEFERRED = enum.auto()
+    CELL_LOG_RECOVERED = enum.auto()
     FRAGMENT_REPAIRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
     SLICE_UNDECODABLE = enum.auto()

@@ -68,10 +68,8 @@ class Timing:
     measurement_interval_seconds: float = 3_600.0
     # How long a holder must be absent before its fragments of retained rounds are recreated.
     repair_delay_seconds: float = 600.0
-    # How long a round must be final before a holder fetches the fragments that it has missed.
-    settling_delay_seconds: float = 60.0
-    # Background repair examines one retained round at this interval.
-    repair_interval_seconds: float = 30.0
+    # After the absent peers have changed, repair reviews one retained round at this interval.
+    repair_interval_seconds: float = 2.0
 
     def __post_init__(self) -> None:
         for names in _ASCENDING_SEQUENCES:

@@ -1,8 +1,8 @@
 """The replication of a cell's log."""
 
-from tallynet.consensus.messages import Ballot, Natural, Reply, Request
+from tallynet.consensus.messages import Ballot, Log, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages.base import AttemptMessage
+from tallynet.protocol.messages.base import AttemptMessage, TallyMessage
 
 
 class CellRequest(AttemptMessage, tag=20):
@@ -36,3 +36,16 @@ class CellClosed(AttemptMessage, tag=22):
 
     ballot: Ballot
     length: Natural
+
+
+class CellLogRequest(TallyMessage, tag=52):
+    """A restarted holder asks another holder for its acceptor state."""
+
+    nonce: Natural
+    known_version: tuple[Ballot, Natural]
+
+
+class CellLogReply(TallyMessage, tag=53):
+    nonce: Natural
+    promised: Ballot
+    newer_log: Log | None

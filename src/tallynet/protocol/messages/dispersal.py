@@ -64,6 +64,10 @@ class DispersalRequest(AttemptMessage, tag=17):
     unreachable: PeerSet
 
 
+class LeadRequest(AttemptMessage, tag=38):
+    """The sender has no vote, but knows of votes that aborted attempts have admitted."""
+
+
 class CarryRequest(AttemptMessage, tag=18):
     voter: PeerIndex
     unreachable: PeerSet

@@ -1,13 +1,20 @@
 """Joins and removals on their way to the proposer."""
 
+from msgspec import field
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.base import AttemptMessage, Message
 
 
 class JoinRequest(Message, tag=8):
     member: Member
+    nonce: Natural = 0  # of the joining process
 
 
 class ChangeRequest(AttemptMessage, tag=27):
-    joins: list[Member]
+    joins: list[Member]  # all that the sender is the contact of; it withdraws any other
     removals: list[Removal]
+    nonces: dict[PeerIndex, Natural] = field(default_factory=dict)  # of the joining processes
+    join_age_seconds: Natural = 0  # of the oldest; a batch of joins can take several attempts

@@ -28,3 +28,4 @@ class RelayReply(AttemptMessage, tag=29):
     is_complete: bool  # whether each peer of the subtree has replied or is unreachable
     lacking_labels: PeerSet = NO_PEERS  # the responders that miss the labels of a final round
     chunk_count: Natural = 0
+    taking_over: PeerSet = NO_PEERS  # the responders that still copy data from leaving peers

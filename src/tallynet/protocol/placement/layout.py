@@ -15,7 +15,7 @@ from functools import cached_property, lru_cache
 
 import numpy as np
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
@@ -26,6 +26,7 @@ from tallynet.protocol.placement.placement import (
     count_required_fragments,
     mix_integers,
 )
+from tallynet.protocol.records.registry import compute_share
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
 PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
@@ -140,12 +141,21 @@ class LazyCells:
 
 
 class Layout:
-    def __init__(self, settings: Settings, placement: Placement, reachable: PeerSet) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        placement: Placement,
+        reachable: PeerSet,
+        leaving: PeerSet = NO_PEERS,
+    ) -> None:
         registry, peer_count = placement.registry, len(placement.ranked)
         self.placement = placement
         self.reachable = reachable & registry.indices
+        self.leaving = leaving & registry.indices  # they vote and accept, but get no other role
         self.slice_count = placement.slice_count
-        self._is_available = self.reachable.build_mask(placement.index_limit) & placement.is_inbound
+        self._is_available = (self.reachable - leaving).build_mask(
+            placement.index_limit
+        ) & placement.is_inbound
         self.cells = LazyCells(placement, self._is_available)
 
         self._fanout = placement.relay_fanout
@@ -164,11 +174,7 @@ class Layout:
         ring = placement.ring[self._is_available[placement.ring]]
         self._ring: Sequence[int] = (ring if len(ring) else placement.ring).data
 
-        quorum = registry.compute_quorum(settings)
-        rollback_tolerance = max(1, quorum - peer_count // 2 - 1)
-        self.fleet_rule = QuorumRule(
-            registry.indices, rollback_tolerance, quorum, wipe_tolerance=peer_count // 2
-        )
+        self.fleet_rule = build_fleet_rule(settings, registry.indices)
 
     def has_enough_replacements(self) -> bool:
         """Return whether every holder, worker and inner relay node is reachable."""
@@ -268,6 +274,11 @@ class Layout:
         return [peer for peer in self.ranked if is_inbound[peer] and peer not in ring]
 
 
+def build_fleet_rule(settings: Settings, members: PeerSet) -> QuorumRule:
+    quorum, half = compute_share(len(members), settings.quorum_percent), len(members) // 2
+    return QuorumRule(members, max(1, quorum - half - 1), quorum, wipe_tolerance=half)
+
+
 def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices:
     """Swap each unavailable one of the first `count` peers with the next available later one."""
     vacancies = np.flatnonzero(~is_available[peers[:count]])
@@ -278,5 +289,7 @@ def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices
 
 
 @lru_cache(maxsize=4)
-def build_layout(settings: Settings, placement: Placement, reachable: PeerSet) -> Layout:
-    return Layout(settings, placement, reachable)
+def build_layout(
+    settings: Settings, placement: Placement, reachable: PeerSet, leaving: PeerSet = NO_PEERS
+) -> Layout:
+    return Layout(settings, placement, reachable, leaving)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec import Raw, Struct, field
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
@@ -57,6 +57,10 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # By the proposer's clock, for operators; they affect nothing. 0 is unknown.
     proposed_unix_ms: Natural = 0
     quorum_age_ms: Natural = 0  # of a `Final`: for how long the round had had its quorum
+    # Peers that will be removed once others have copied their fragments. They get no new ones.
+    leaving: PeerSet = NO_PEERS
+    # Of the process behind each of `joins`. It is fresh above this height; see `Freshness`.
+    join_nonces: tuple[Natural, ...] = ()
 
     @property
     def changes_registry(self) -> bool:

@@ -14,6 +14,7 @@ from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import FreshnessReply
+from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 
@@ -52,15 +53,25 @@ class Freshness:
                 entry = FreshnessReply(self._get_height(), height, {peer: nonce}, reply.is_renewing)
                 self._outbox.send_message(peer, entry)
             elif nonce == self._nonce:
-                self._undecided_height = min(self._undecided_height, height)
                 # An operator who replaces disks in turn takes `ready` as the signal for the next.
                 is_held = (
                     reply.is_renewing and self.get_acceptor_status(height) is AcceptorStatus.WIPED
                 )
-                self._ready_height = min(self._ready_height, height + is_held)
-                if height < self._wiped_height:
-                    self._wiped_height = height
-                    self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))
-                    self._disk.request_sync()
-                self._outbox.notify_progress()
-                self._clock.schedule_check(self._clock.now)
+                self._apply_proof(height, is_held)
+
+    def handle_decisions(self, decisions: list[Decision]) -> None:
+        """A decision that names this process was proposed, and so chosen, after its start."""
+        for decision in decisions:
+            joined = (member.index for member in decision.joins)
+            if (self._index, self._nonce) in zip(joined, decision.join_nonces, strict=False):
+                self._apply_proof(decision.height, is_held=False)
+
+    def _apply_proof(self, height: int, is_held: bool) -> None:
+        self._undecided_height = min(self._undecided_height, height)
+        self._ready_height = min(self._ready_height, height + is_held)
+        if height < self._wiped_height:
+            self._wiped_height = height
+            self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))
+            self._disk.request_sync()
+        self._outbox.notify_progress()
+        self._clock.schedule_check(self._clock.now)

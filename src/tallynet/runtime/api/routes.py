@@ -194,7 +194,7 @@ class Routes:
         await asyncio.to_thread(self._verify_removals, body.removals)
         if not self._peer.is_ready:
             raise self._build_catching_up_error()
-        self._peer.submit_changes([], body.removals, time.monotonic())
+        self._peer.submit_removals(body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
 

@@ -19,6 +19,7 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
     CarryReply,
+    LeadRequest,
     Receipts,
     UploadRequest,
 )
@@ -126,6 +127,9 @@ class CellLeader:
             self._outbox.send_message(sender, self._last_progress)
         self._propose_entry()
 
+    def handle_lead_request(self, sender: int, request: LeadRequest) -> None:
+        self._take_role(is_voting=True)
+
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)
         self._propose_entry()
@@ -148,6 +152,7 @@ class CellLeader:
         if request.should_close and not self._should_close:
             self._should_close = True
             self._migrations.repeat_old_searches()
+        self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         # A close request may only answer this peer's report, which must not keep a backup leading.
         if not self._is_leading:
             self._last_report = None

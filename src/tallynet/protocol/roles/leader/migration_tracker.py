@@ -14,6 +14,9 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 
+# Failed searches are repeated whenever the number of reachable peers has grown by this share.
+RETURNED_PERCENT = 2
+
 
 class MigrationTracker:
     def __init__(
@@ -36,6 +39,7 @@ class MigrationTracker:
         self._resubmission_deadline = self._clock.now + self._timing.resubmission_timeout_seconds
         # When it was found that no earlier attempt has a vote that can be rebuilt, by voter.
         self._without_vote: dict[int, float] = {}
+        self._reachable_count = 0  # of the fleet: the lowest since the searches were last repeated
 
     def is_pending(self, admitted: Admissions) -> bool:
         """Return whether closing the cell now could drop a vote of an earlier attempt."""
@@ -50,6 +54,13 @@ class MigrationTracker:
         oldest_time = self._clock.now - self._timing.retry_delay_seconds
         self._without_vote = {v: t for v, t in self._without_vote.items() if t >= oldest_time}
         self._start_time, self._retries = math.inf, self._detector.create_retries()
+
+    def handle_reachable_count(self, count: int) -> None:
+        """Search again once peers have returned: the round may need those votes for its quorum."""
+        if self._without_vote and 100 * count > (100 + RETURNED_PERCENT) * self._reachable_count:
+            self._without_vote, self._retries = {}, self._detector.create_retries()
+            self._reachable_count = count
+        self._reachable_count = min(self._reachable_count or count, count)
 
     def request_votes(self, admitted: Admissions) -> None:
         if self._epoch.attempt == 1:

@@ -1,167 +1,226 @@
-"""Background work that keeps old rounds readable under churn.
+"""Background work that restores this peer's share of the network's data.
 
-It fetches the labels of rounds that this peer missed, and recreates the fragments of retained
-rounds that this peer has lost, or whose holder has been absent for long.
+That share is the labels of all final rounds; its fragments of the retained rounds, including those
+of holders that are gone; and, after a restart, its cell's logs and fragments of the open round.
+While any of it may be missing, the status says so, and the removal of a holder waits. An
+outbound-only peer has no share.
 """
 
-from collections import Counter, deque
-from itertools import islice
+from dataclasses import dataclass, field
+from functools import partial
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.messages import Request
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
+from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor
+from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
+from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
+from tallynet.protocol.roles.maintenance.repair_queue import Assignment, RepairQueue
 from tallynet.protocol.services.tallying.height_states import HeightStates
-from tallynet.protocol.services.tallying.vote_store import REPAIRER_CHOICE_COUNT
+from tallynet.protocol.services.tallying.vote_store import VoteStore
 
-# Repair shares the links with rounds, so a peer requests this many fragments of a cell at a time.
-MAX_CONCURRENT_VOTE_COUNT = 8
+# One transfer requests about this many bytes, or one fragment, so a round queues behind no more.
+TRANSFER_BYTES = 16_000
+MAX_TRANSFER_FRAGMENT_COUNT = 16
+# The CPU time to examine one height: to read its fragments, and to build its layout.
+EXAMINATION_SECONDS = 0.002
+EXAMINATION_SECONDS_PER_PEER = 1e-6
+
+_FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
+
+
+@dataclass
+class _Job:
+    """The repair of one height."""
+
+    height: int
+    assignments: list[Assignment]
+    recovery: LogRecovery | None  # for an attempt of the open round, which may have no closed set
+    requested: list[_FragmentKey] = field(default_factory=list)  # in the current transfer
+    is_syncing: bool = False
 
 
 class Repair:
     def __init__(
         self,
         environment: Environment,
+        detector: FailureDetector,
         disk: Disk,
         history: History,
+        freshness: Freshness,
         labels: LabelStore,
         height_states: HeightStates,
     ) -> None:
+        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
+        self._has_share = environment.identity.certificate.accepts_inbound
         self._timing = environment.identity.timing
+        self._detector = detector
         self._disk = disk
         self._history = history
+        self._freshness = freshness
         self._labels = labels
         self._height_states = height_states
-        self._backfill_time = self._clock.now
-        self._next_time = self._clock.now + self._timing.repair_interval_seconds
-        # The round that was examined last. A process begins with those that its peer has missed.
-        self._round_number = history.last_final_round
-        self._assignments: list[tuple[Cell, int]] = []  # of that round, still to be repaired
-        # Rounds that need nothing from this peer while the layout and the absent peers stay equal.
-        self._verified_rounds: set[int] = set()
-        self._verified_view: tuple[Layout, PeerSet] | None = None
-        self._round_samples = deque([(self._clock.now, 0)])  # (time, last final round)
-        self._absence_times: dict[int, float] = {}  # since when the decisions omit each peer
+        self._queue = RepairQueue(environment, history, freshness)
+        self._job: _Job | None = None
+        self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
+        self._fragment_budget = RepairBudget(environment)
+        self._label_budget = RepairBudget(environment)
+        self._requested_round: int | None = None  # whose labels are being fetched
+        self._progress_time = self._clock.now  # of the handover from leaving peers
+
+    @property
+    def is_taking_over(self) -> bool:
+        """Whether this peer still copies from leaving peers. Rounds that are lost do not count."""
+        queue = self._queue
+        return (
+            bool(self._history.epoch.layout.leaving)
+            and self._clock.now < self._progress_time + self._timing.repair_delay_seconds
+            and any(number <= queue.handover_round for number in queue.rounds.values())
+        )
+
+    def find_missing_round(self) -> int | None:
+        """Return the first round of which this peer may lack its share."""
+        if not self._has_share:
+            return None
+        rounds = (self._labels.find_missing_round(), *self._queue.rounds.values())
+        return min(filter(None, rounds), default=None)
+
+    def handle_decisions(self, ended_store: VoteStore | None) -> None:
+        """`ended_store` is of the height that this peer has just left, if it took part."""
+        queue, job = self._queue, self._job
+        if queue.handle_decisions(ended_store):
+            self._progress_time, self._job = self._clock.now, None
+        elif job is not None and (job.recovery is not None or job.height not in queue.rounds):
+            self._job = None
+        if self._job is None:
+            self._fragment_budget.end_transfer()
+
+    def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
+        reply = build_log_reply(self._disk, self._history.height, request)
+        self._outbox.send_message(sender, reply)
+
+    def handle_log_reply(self, sender: int, reply: CellLogReply) -> None:
+        if self._job is not None and self._job.recovery is not None:
+            self._job.recovery.handle_reply(sender, reply)
 
     def check_timeouts(self) -> None:
+        if not self._has_share:
+            return
         self._backfill_labels()
-        if self._clock.check_deadline(self._next_time):
-            self._next_time = self._clock.now + self._timing.repair_interval_seconds
-            self._clock.schedule_check(self._next_time)
-            self._examine_next_round()
-        if self._assignments:
-            self._repair_assignments()
+        self._queue.check_timeouts()
+        if self._queue.rounds and self._fragment_budget.check_pause():
+            if self._job is None:
+                self._job = self._start_job(next(iter(self._queue.rounds)))
+            if not self._job.is_syncing:
+                self._advance_job(self._job)
 
     def _backfill_labels(self) -> None:
-        """Fetch one round per tick, oldest first, so that each can come as a delta."""
-        round_number = self._labels.find_missing_round()
-        if round_number is not None and self._clock.check_deadline(self._backfill_time):
-            self._backfill_time = self._clock.now + self._timing.tick_interval_seconds
-            self._clock.schedule_tick()
-            self._labels.fetch_labels(round_number)
-
-    def _examine_next_round(self) -> None:
-        history = self._history
-        view = (history.epoch.layout, self._find_absent_peers())
-        if view != self._verified_view:
-            self._verified_view, self._verified_rounds = view, set()
-        retained = range(history.first_retained_round, self._find_settled_round() + 1)
-        self._verified_rounds &= set(retained)
-        self._assignments = []
-        if rounds := [number for number in retained if number not in self._verified_rounds]:
-            self._round_number = next((n for n in rounds if n > self._round_number), rounds[0])
-            epoch = history.build_epoch(history.list_heights(self._round_number)[-1])
-            self._assignments = self._list_own_assignments(epoch, absent=view[1])
-            if not self._assignments:
-                self._verified_rounds.add(self._round_number)
-
-    def _find_settled_round(self) -> int:
-        """Return the last round that has been final for `settling_delay_seconds`.
-
-        A holder misses fragments while it is cut off. Repair at that time would fail, and right
-        after the partition it would compete with the round that was delayed.
-        """
-        now, samples = self._clock.now, self._round_samples
-        samples.append((now, self._history.last_final_round))
-        while len(samples) > 1 and samples[1][0] <= now - self._timing.settling_delay_seconds:
-            samples.popleft()
-        return samples[0][1]
-
-    def _find_absent_peers(self) -> PeerSet:
-        now, epoch = self._clock.now, self._history.epoch
-        unreachable = epoch.registry.indices - epoch.layout.reachable
-        self._absence_times = {peer: self._absence_times.get(peer, now) for peer in unreachable}
-        limit = now - self._timing.repair_delay_seconds
-        absent = (peer for peer, time in self._absence_times.items() if time <= limit)
-        return PeerSet.from_indices(absent) | PeerSet.from_indices(epoch.registry.removed)
-
-    def _list_own_assignments(self, epoch: Epoch, absent: PeerSet) -> list[tuple[Cell, int]]:
-        index, layout = self._index, epoch.layout
-        cell_indices = {cell.index} if (cell := layout.get_cell(index)) else set()
-        if absent:
-            cell_indices.update(
-                self._history.epoch.layout.list_repair_cells(
-                    index, epoch.height, layout.placement, REPAIRER_CHOICE_COUNT
-                )
-            )
-        assignments = []
-        for cell in (layout.cells[cell_index] for cell_index in sorted(cell_indices)):
-            if index in cell.rule.members:
-                assignments.append((cell, cell.holders.index(index)))
-            # As many fragments may be missing as when a vote is admitted.
-            if len(cell.rule.members - absent) < cell.required_fragment_count:
-                repairers = self._assign_repairers(epoch, cell, absent)
-                assignments += [
-                    (cell, fragment_index)
-                    for fragment_index, repairer in repairers.items()
-                    if repairer == index
-                ]
-        return assignments
-
-    def _assign_repairers(self, epoch: Epoch, cell: Cell, absent: PeerSet) -> dict[int, int]:
-        """Give each absent holder's fragment to the candidate with the fewest of the cell."""
-        fragment_counts, repairers = Counter(cell.holders), {}
-        for fragment_index, holder in enumerate(cell.holders):
-            if holder in absent:
-                ring = self._history.epoch.layout.iterate_repairers(
-                    epoch.height, cell.index, fragment_index
-                )
-                repairers[fragment_index] = min(
-                    islice(ring, REPAIRER_CHOICE_COUNT), key=fragment_counts.__getitem__
-                )
-                fragment_counts[repairers[fragment_index]] += 1
-        return repairers
-
-    def _repair_assignments(self) -> None:
-        height = self._history.list_heights(self._round_number)[-1]
-        self._assignments = [
-            item for item in self._assignments if not self._repair_assignment(height, *item)
-        ]
-        if self._assignments:
-            self._clock.schedule_tick()
-        else:
-            self._verified_rounds.add(self._round_number)
-            self._height_states.get_store(height).save_fragments()
+        """Fetch the oldest first, so that each round can come as a delta."""
+        budget, round_number = self._label_budget, self._labels.find_missing_round()
+        if self._requested_round not in (None, round_number):
+            self._requested_round = None
             self._disk.request_sync()
+            budget.end_transfer()
+        if round_number is not None and budget.check_pause():
+            self._requested_round = round_number
+            self._labels.fetch_labels(round_number)
+            budget.continue_transfer()
 
-    def _repair_assignment(self, height: int, cell: Cell, fragment_index: int) -> bool:
-        """Return whether this peer has fragment `fragment_index` of every counted vote."""
-        store = self._height_states.get_store(height)
-        if (closed_set := store.fetch_closed_set(cell)) is None:
-            return False
-        missing = [
-            key for key in closed_set.items() if store.get_fragment(*key, fragment_index) is None
-        ]
-        if missing and (height_state := self._height_states.get_state(height)) is not None:
+    def _start_job(self, height: int) -> _Job:
+        history = self._history
+        epoch = history.epoch if height == history.height else history.build_epoch(height)
+        job = _Job(height, self._queue.list_assignments(epoch), recovery=None)
+        if job.assignments and epoch.round_number > history.last_final_round:
+            cell, apply_request = job.assignments[0][0], partial(self._apply_log_request, epoch)
+            job.recovery = LogRecovery(
+                self._environment, self._detector, self._disk, height, cell, apply_request
+            )
+        return job
+
+    def _apply_log_request(self, epoch: Epoch, request: Request) -> None:
+        if epoch.height == self._history.height:  # the holder has this acceptor in memory
+            self._outbox.send_message(self._index, CellRequest(epoch.height, request))
+        else:
+            acceptor = DurableAcceptor(
+                self._environment, self._disk, epoch, self._freshness, CELL_LOG
+            )
+            acceptor.handle_request(request, lambda _: None)
+
+    def _advance_job(self, job: _Job) -> None:
+        budget, missing = self._fragment_budget, self._list_missing_fragments(job)
+        if missing == []:
+            self._finish_job(job)
+        elif missing and job.requested and not set(job.requested).intersection(missing):
+            data = self._height_states.get_store(job.height).get_fragment(*job.requested[0])
+            self._fragment_bytes, job.requested = len(data or b"") + 1, []
+            self._record_progress(job.height)
+            budget.end_transfer()
+        elif budget.is_transfer_overdue:
+            self._queue.postpone_height(job.height)
+            self._job = None
+            budget.end_transfer()
+        else:
+            if missing:
+                self._request_fragments(job, missing)
+            budget.continue_transfer()
+
+    def _list_missing_fragments(self, job: _Job) -> list[_FragmentKey] | None:
+        """Return None while the votes of an assignment are being fetched."""
+        missing: list[_FragmentKey] = []
+        for cell, fragment_index in job.assignments:
+            store = self._height_states.get_store(job.height)
+            if job.recovery is None:
+                votes = store.fetch_closed_set(cell)
+            else:
+                votes = job.recovery.fetch_admissions(self._history.height)
+            if votes is None:
+                return None
+            keys = ((*vote, fragment_index) for vote in votes.items())
+            missing += [key for key in keys if store.get_fragment(*key) is None]
+        return missing
+
+    def _request_fragments(self, job: _Job, missing: list[_FragmentKey]) -> None:
+        if (height_state := self._height_states.get_state(job.height)) is None:
+            return
+        if not job.requested:
             self._outbox.count_mark(Mark.FRAGMENT_REPAIRED)
-            for voter, vote_id in missing[:MAX_CONCURRENT_VOTE_COUNT]:
-                height_state.reconstruction.request_fragment(
-                    voter, vote_id, fragment_index, NO_PEERS
-                )
-        return not missing
+            count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES // self._fragment_bytes)
+            job.requested = sorted(missing)[: max(1, count)]  # all fragments of a vote together
+        for key in job.requested:
+            if key in missing:
+                height_state.reconstruction.request_fragment(*key, NO_PEERS)
+
+    def _finish_job(self, job: _Job) -> None:
+        def handle_sync() -> None:
+            if self._job is job:
+                self._record_progress(job.height)
+                self._job = None
+                del self._queue.rounds[job.height]
+                self._outbox.notify_progress()
+                self._clock.schedule_check(self._clock.now)
+
+        job.is_syncing = True
+        peer_count = len(self._history.epoch.registry.members)
+        self._fragment_budget.end_transfer(
+            EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count
+        )
+        if job.assignments:
+            self._height_states.get_store(job.height).save_fragments()
+            self._disk.call_after_sync(handle_sync)
+        else:
+            handle_sync()
+
+    def _record_progress(self, height: int) -> None:
+        if self._queue.rounds[height] <= self._queue.handover_round:
+            self._progress_time = self._clock.now

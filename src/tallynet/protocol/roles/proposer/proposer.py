@@ -34,13 +34,18 @@ from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
-from tallynet.protocol.services.membership.agent import PendingChanges
+from tallynet.protocol.services.membership.pending_changes import (
+    Changes,
+    FleetState,
+    PendingChanges,
+)
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router, send_routed_reply
 from tallynet.protocol.services.tallying.height_states import HeightState
 
-# An attempt is renewed if this share of the fleet is wiped, and so counts for no majority.
-RENEWAL_WIPED_PERCENT = 20
+# A wiped peer counts for no majority until the next height. So an attempt is renewed once they are
+# this share of the reachable peers beyond a majority: 20% of a large fleet that is all reachable.
+RENEWAL_WIPED_PERCENT = 40
 # While the number of reachable peers grows by this share, a blocked attempt may yet recover.
 RECOVERY_GROWTH_PERCENT = 2
 
@@ -66,15 +71,16 @@ class Proposer:
         self._epoch = height_state.epoch
         self._acceptor = acceptor
         self._relay = relay
-        self._changes = PendingChanges(environment, height_state.epoch.registry)
+        self._changes = PendingChanges(environment, height_state.epoch)
         self._requests = RoleRequests(environment, detector)
         self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
+        self._is_renewing = False
         self._leader: Leader | None = None
         self._ballots = Ballots(environment, random)
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
-        self._lacking_labels = NO_PEERS  # of the peers that have promised the current ballot
+        self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
         # Processes by (peer, nonce), each with the route to the cell leader that reported it.
         self._unpolled: dict[tuple[int, int], Route] = {}
         self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
@@ -83,10 +89,6 @@ class Proposer:
         # the attempt without a result.
         self._stable_time = math.inf
         self._stable_count = 0
-
-    @property
-    def _is_renewing(self) -> bool:
-        return 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * len(self._epoch.registry.members)
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -111,7 +113,7 @@ class Proposer:
             self._clock.schedule_check(self._clock.now)
 
     def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
-        self._changes.add_changes(request.joins, request.removals)
+        self._changes.handle_request(sender, request)
         self._take_role()
 
     def check_timeouts(self) -> None:
@@ -172,7 +174,7 @@ class Proposer:
         if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
         was_prepared = leader.is_prepared
-        self._lacking_labels = message.lacking_labels
+        self._lacking_labels, self._taking_over = message.lacking_labels, message.taking_over
         leader.handle_reply(message.reply)
         leader.check_quorums(message.unreachable)
         self._is_blocked &= not leader.is_prepared
@@ -194,7 +196,10 @@ class Proposer:
             self.supervisor.record_poll(has_quorum=True)
             self._wiped |= leader.promised.wiped
             self._is_poll_complete = message.is_complete
-            self._confirm_processes(leader.promised.members)
+            if message.is_complete and self._wiped:
+                spare_count = self._epoch.layout.fleet_rule.count_spare(leader.promised)
+                self._is_renewing = 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * spare_count
+            self._confirm_processes(leader.promised.members - self._wiped)
             self._clock.schedule_check(self._clock.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
@@ -239,9 +244,7 @@ class Proposer:
         if outcome is None:
             return
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
-        joins, removals = self._changes.select_changes(
-            reachable, leader.promised, self._lacking_labels
-        )
+        joins, nonces, removals, leaving = self._select_changes(leader, reachable)
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(
             *epoch.position,
@@ -251,10 +254,21 @@ class Proposer:
             removals,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
+            leaving=leaving,
+            join_nonces=nonces,
         )
-        decision = plan_rebalance(self._settings, epoch, decision, self.supervisor.uplinks)
+        # A round waits for an abort, and for the next one if peers fail during its transfer. So
+        # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
+        cause = self.supervisor.find_abort_cause() if isinstance(outcome, Abort) else None
+        is_urgent = cause is not None and cause[0] is not Mark.ABORTED_FOR_TALLY_TIMEOUT
+        uplinks = {} if is_urgent else self.supervisor.uplinks
+        decision = plan_rebalance(self._settings, epoch, decision, uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_request(leader.build_accept(0))
+
+    def _select_changes(self, leader: Leader, reachable: PeerSet) -> Changes:
+        fleet = FleetState(reachable, leader.promised, self._lacking_labels, self._taking_over)
+        return self._changes.select_changes(fleet)
 
     def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
         # A process that is confirmed before this decision is fresh for round 1.
@@ -285,12 +299,11 @@ class Proposer:
             return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {len(self._wiped)}"
         if self.supervisor.has_quorum:
             return None
-        delay = self._timing.membership_delay_seconds if self.supervisor.admitted != NO_PEERS else 0
-        if self._clock.now >= self._changes.start_time + delay and any(
-            self._changes.select_changes(
-                leader.promised.members, leader.promised, self._lacking_labels
-            )
-        ):
+        delay = self._timing.membership_delay_seconds if self.supervisor.is_voting else 0
+        if not self._changes or self._clock.now < self._changes.start_time + delay:
+            return None
+        changes = self._select_changes(leader, leader.promised.members)
+        if changes.joins or changes.removals or changes.leaving - self._epoch.layout.leaving:
             return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
         return None
 

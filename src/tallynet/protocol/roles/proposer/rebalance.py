@@ -21,14 +21,17 @@ def plan_rebalance(
 
     Otherwise the corrections are dropped. Voters repeat them until the registry has them.
     """
-    placement, reachable = epoch.layout.placement, decision.reachable
+    placement, reachable = epoch.layout.placement, decision.reachable - decision.leaving
     peer_count, age = len(placement.ranked), epoch.height + 1 - epoch.placement_height
     changed = (reachable - placement.reachable) | (placement.reachable - reachable)
     if (
         decision.is_rebalance
+        or decision.leaving != epoch.layout.leaving
         or 100 * (len(changed) + len(uplinks)) > MAX_DRIFT_PERCENT * peer_count
         or (uplinks and age * PEERS_PER_CORRECTION_DELAY >= peer_count)
-        or not build_layout(settings, placement, reachable).has_enough_replacements()
+        or not build_layout(
+            settings, placement, decision.reachable, decision.leaving
+        ).has_enough_replacements()
     ):
         return replace(decision, uplinks=uplinks, is_rebalance_requested=True)
     return decision

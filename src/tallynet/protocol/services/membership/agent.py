@@ -1,121 +1,34 @@
-"""Joins and removals on their way to a decision."""
+"""Joins and removals on their way to the proposer."""
 
 import math
-from collections.abc import Iterable
+from dataclasses import dataclass
 
-from tallynet.consensus.peer_set import PeerSet
-from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest
-from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 # A removal that the proposer keeps refusing is dropped after this many seconds.
 REMOVAL_LIFETIME_SECONDS = 600.0
-# A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
-MAX_JOINS_PER_DECISION = 1_000
 
 
-class PendingChanges:
-    """Changes that have not taken effect. Each expires unless it is repeated.
-
-    So a join takes effect only for a device that is still connected.
-    """
-
-    def __init__(self, environment: Environment, registry: Registry) -> None:
-        self._clock = environment.clock
-        self._outbox = environment.outbox
-        self._settings = environment.identity.settings
-        self._timing = environment.identity.timing
-        self._registry = registry
-        self.start_time = math.inf
-        self._joins: dict[int, tuple[Member, float]] = {}
-        self._removals: dict[int, tuple[Removal, float]] = {}
-
-    def __bool__(self) -> bool:
-        """It runs on every tick and every request, so it stops at the first pending change."""
-        if any(map(self._is_removal_pending, self._removals)) or any(
-            map(self._is_join_pending, self._joins)
-        ):
-            return True
-        self._joins, self._removals = {}, {}
-        return False
-
-    def set_registry(self, registry: Registry) -> None:
-        self._registry = registry
-
-    def add_changes(
-        self, joins: Iterable[Member], removals: Iterable[Removal], lifetime: float | None = None
-    ) -> None:
-        now = self._clock.now
-        if not self:
-            self.start_time = now
-        expiry = now + (lifetime or self._timing.demand_lease_seconds)
-        self._joins |= {member.index: (member, expiry) for member in joins}
-        self._removals |= {removal.index: (removal, expiry) for removal in removals}
-
-    def list_changes(self) -> tuple[list[Member], list[Removal]]:
-        self._discard_obsolete_changes()
-        return (
-            [member for _, (member, _) in sorted(self._joins.items())],
-            [removal for _, (removal, _) in sorted(self._removals.items())],
-        )
-
-    def select_changes(
-        self, reachable: PeerSet, promised: Responders, lacking_labels: PeerSet
-    ) -> tuple[tuple[Member, ...], tuple[Removal, ...]]:
-        """Return the changes, without the removals if they would leave no reachable quorum.
-
-        A registry in which more than half of the peers are wiped has no quorum at all. Labels
-        cannot be recomputed, so a peer that has them all stays until most of the others do.
-        """
-        joins, removals = self.list_changes()
-        del joins[MAX_JOINS_PER_DECISION:]
-        if removals:
-            registry = self._registry.apply_changes(joins, removals)
-            reachable |= PeerSet.from_indices(member.index for member in joins)
-            remaining = [registry.members[index] for index in reachable & registry.indices]
-            with_labels = promised.members - lacking_labels
-            is_copied = 2 * len(with_labels & registry.indices) > len(registry.members)
-            if (
-                len(remaining) < registry.compute_quorum(self._settings)
-                or 2 * len(promised.wiped & registry.indices) > len(registry.members)
-                or (with_labels - registry.indices and not is_copied)
-                or not any(member.accepts_inbound for member in remaining)
-            ):
-                self._outbox.count_mark(Mark.REMOVAL_REFUSED)
-                # These cost no quorum, and would otherwise keep their peers from an answer.
-                removals = [item for item in removals if item.index not in self._registry.members]
-        return tuple(joins), tuple(removals)
-
-    def _is_removal_pending(self, index: int) -> bool:
-        return (
-            index in self._removals
-            and self._clock.now < self._removals[index][1]
-            and index not in self._registry.removed
-        )
-
-    def _is_join_pending(self, index: int) -> bool:
-        return (
-            self._clock.now < self._joins[index][1]
-            and self._registry.is_unused_index(index)
-            and not self._is_removal_pending(index)
-        )
-
-    def _discard_obsolete_changes(self) -> None:
-        self._joins = {i: item for i, item in self._joins.items() if self._is_join_pending(i)}
-        self._removals = {
-            i: item for i, item in self._removals.items() if self._is_removal_pending(i)
-        }
+@dataclass
+class _JoiningProcess:
+    member: Member
+    nonce: int
+    first_request_time: float
+    last_request_time: float
 
 
 class MembershipAgent:
-    """Repeats changes to the proposer until they take effect. A joining peer uses any other."""
+    """Repeats changes to the proposer until they take effect.
+
+    A joining peer uses any registered one as its *contact*. A device that is registered after it
+    has exited raises the quorum, so the contact watches it, and withdraws its join if it fails.
+    """
 
     def __init__(
         self,
@@ -126,17 +39,21 @@ class MembershipAgent:
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._index = environment.identity.index
-        self._certificate = environment.identity.certificate
+        self._identity = environment.identity
+        self._timing = environment.identity.timing
         self._detector = detector
         self._verifier = verifier
         self._history = history
-        self._changes = PendingChanges(environment, history.epoch.registry)
+        self._joining: dict[int, _JoiningProcess] = {}
+        self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
+        self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
+        self._requested_height = 0
+        self._withdrawal_expiry = -math.inf  # until when the proposer may have older joins
         self._retries = detector.create_retries()
 
-    def submit_changes(self, joins: list[Member], removals: list[Removal]) -> None:
-        self._changes.add_changes(joins, [])
-        self._changes.add_changes([], removals, REMOVAL_LIFETIME_SECONDS)
+    def submit_removals(self, removals: list[Removal]) -> None:
+        expiry = self._clock.now + REMOVAL_LIFETIME_SECONDS
+        self._removals |= {removal.index: (removal, expiry) for removal in removals}
         self._retries = self._detector.create_retries()
         self._clock.schedule_tick()
 
@@ -144,21 +61,73 @@ class MembershipAgent:
         if request.member.index != sender:
             raise RemoteProtocolError(f"peer {sender} asks to join as {request.member.index}")
         self._verifier.require_signatures([request.member])
-        self.submit_changes([request.member], [])
+        now, process = self._clock.now, self._joining.get(sender)
+        if process is None or process.nonce != request.nonce:
+            self._joining[sender] = _JoiningProcess(request.member, request.nonce, now, now)
+        else:
+            process.last_request_time = now
+        self._clock.schedule_tick()
 
     def check_timeouts(self) -> None:
         epoch = self._history.epoch
-        self._changes.set_registry(epoch.registry)
-        if epoch.registry.is_unused_index(self._index):
-            sources = epoch.layout.iterate_sources(self._index, self._clock.now)
-            contact = self._detector.select_peer(sources)
-            if contact is not None and self._retries.should_transmit(None, contact):
-                self._outbox.send_message(
-                    contact, JoinRequest(self._history.height, self._certificate)
-                )
-        elif self._changes:
-            self._clock.schedule_tick()
-            proposer = self._detector.select_peer(epoch.layout.iterate_proposers(epoch.height))
-            if proposer is not None and self._retries.should_transmit(epoch.height, proposer):
-                request = ChangeRequest(epoch.height, *self._changes.list_changes())
+        if epoch.registry.is_unused_index(self._identity.index):
+            self._request_join()
+            return
+        nonces = self._watch_joining_processes()
+        if nonces != self._requested_nonces:
+            self._requested_nonces, self._retries = nonces, self._detector.create_retries()
+        is_withdrawing = (
+            self._clock.now < self._withdrawal_expiry and self._requested_height == epoch.height
+        )
+        if not (nonces or self._removals or is_withdrawing):
+            return
+        self._clock.schedule_tick()
+        proposer = self._detector.select_peer(epoch.layout.iterate_proposers(epoch.height))
+        if proposer is not None and self._retries.should_transmit(epoch.height, proposer):
+            joins = [self._joining[index].member for index in nonces]
+            if joins:
+                self._requested_height = epoch.height
+                self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
+            if (removals := self._list_removals()) or joins or is_withdrawing:
+                ages = (self._clock.now - self._joining[i].first_request_time for i in nonces)
+                age = int(max([0, *ages]))
+                request = ChangeRequest(epoch.height, joins, removals, nonces, age)
                 self._outbox.send_message(proposer, request)
+
+    def _request_join(self) -> None:
+        identity, layout = self._identity, self._history.epoch.layout
+        contact = self._detector.select_peer(
+            layout.iterate_sources(identity.index, self._clock.now)
+        )
+        if contact is not None and self._retries.should_transmit(None, contact):
+            request = JoinRequest(self._history.height, identity.certificate, identity.nonce)
+            self._outbox.send_message(contact, request)
+
+    def _watch_joining_processes(self) -> dict[int, int]:
+        """Return the nonces of those that have run for a ping interval, and are still reachable."""
+        registry, timing, detector = self._history.epoch.registry, self._timing, self._detector
+        self._joining = {
+            index: process
+            for index, process in self._joining.items()
+            if registry.is_unused_index(index)
+            and self._clock.now < process.last_request_time + timing.demand_lease_seconds
+        }
+        return {
+            index: process.nonce
+            for index, process in self._joining.items()
+            if detector.watch_peer(index)
+            and detector.was_heard_since(
+                index, process.first_request_time + timing.ping_interval_seconds
+            )
+        }
+
+    def _list_removals(self) -> list[Removal]:
+        """Drop those that have expired or taken effect. That of a leaving peer does not expire."""
+        epoch, now = self._history.epoch, self._clock.now
+        renewed_expiry = now + REMOVAL_LIFETIME_SECONDS
+        self._removals = {
+            index: (removal, renewed_expiry if index in epoch.layout.leaving else expiry)
+            for index, (removal, expiry) in self._removals.items()
+            if now < expiry and index not in epoch.registry.removed
+        }
+        return [removal for removal, _ in self._removals.values()]

@@ -42,6 +42,7 @@ class _Broadcast:
     shared_suspicions: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
     lacking_labels: PeerSet = NO_PEERS
+    taking_over: PeerSet = NO_PEERS
     expiry: float = 0.0
     source: int = 0  # of the last chunk
     transfer_time: float = -math.inf  # when a chunk last reached this node or a child
@@ -68,6 +69,7 @@ class Relay:
         epoch: Epoch,
         acceptor: FleetAcceptor,
         labels: LabelStore,
+        is_taking_over: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -79,6 +81,7 @@ class Relay:
         self._layout = epoch.layout
         self._acceptor = acceptor
         self._labels = labels
+        self._is_taking_over = is_taking_over
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
 
     def start_broadcast(
@@ -154,6 +157,7 @@ class Relay:
                 broadcast.withheld_nodes.remove(message.node)
                 self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
             broadcast.lacking_labels |= message.lacking_labels
+            broadcast.taking_over |= message.taking_over
             self._merge_reply(broadcast, message.node, message.reply, message.is_complete)
 
     def check_timeouts(self) -> None:
@@ -228,6 +232,8 @@ class Relay:
             request = broadcast.chunks.assemble_request()
             if self._labels.find_missing_round() is not None:
                 broadcast.lacking_labels |= PeerSet.from_indices([self._index])
+            if self._is_taking_over():
+                broadcast.taking_over |= PeerSet.from_indices([self._index])
             self._acceptor.handle_request(
                 request, lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True)
             )
@@ -291,6 +297,7 @@ class Relay:
                 broadcast.unreachable,
                 is_complete=not broadcast.pending_nodes,
                 lacking_labels=broadcast.lacking_labels,
+                taking_over=broadcast.taking_over,
                 chunk_count=len(broadcast.chunks.tail),
             )
         )

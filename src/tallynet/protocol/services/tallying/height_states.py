@@ -25,7 +25,7 @@ from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 
-# Without a limit, reading many tallies keeps each in memory for its whole lease.
+# Without a limit, reading or repairing many tallies keeps each in memory for its whole lease.
 MAX_FINISHED_HEIGHT_COUNT = 3
 
 
@@ -35,6 +35,10 @@ class HeightState:
     codec: VectorCodec
     reconstruction: FragmentReconstruction
     runner: TaskRunner
+
+    @property
+    def is_finished(self) -> bool:
+        return self.runner.is_finished and self.reconstruction.is_finished
 
 
 class HeightStates:
@@ -122,8 +126,10 @@ class HeightStates:
         """Keep those that were used last. A later request computes the others again."""
         heights = [
             height
-            for height, height_state in self._height_states.items()
-            if height != self._history.height and height_state.runner.is_finished
+            for height, store in self._stores.items()
+            if height != self._history.height
+            and not store.is_fetching
+            and (height not in self._height_states or self._height_states[height].is_finished)
         ]
         heights.sort(key=self._expiries.__getitem__)
         for height in heights[:-MAX_FINISHED_HEIGHT_COUNT]:

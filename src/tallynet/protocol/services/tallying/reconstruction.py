@@ -80,12 +80,19 @@ class FragmentReconstruction:
         self._restart_time = math.inf  # when to ask them again, if no other source is left
         self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
 
+    @property
+    def is_finished(self) -> bool:
+        return all(rebuild.vote is not None for rebuild in self._rebuilds.values())
+
     def request_fragment(
         self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
     ) -> None:
         """Have the fragment added to the store. Repeat the call on every tick until it is."""
         cell = self._store.get_voter_cell(voter)
-        holders = (peer for peer in cell.iterate_holders(voter) if peer not in self._refusers)
+        candidates = itertools.chain(
+            cell.iterate_holders(voter), self._store.iterate_repairers(cell)
+        )
+        holders = (peer for peer in candidates if peer not in self._refusers)
         current = self._sources.get(voter)
         source = self._detector.select_substitute(
             itertools.chain([voter], holders), None if current in self._refusers else current

@@ -90,8 +90,7 @@ class TaskRunner:
 
     @property
     def is_finished(self) -> bool:
-        """Whether there are jobs, and each has its output."""
-        return bool(self._jobs) and all(job.output is not None for job in self._jobs.values())
+        return all(job.output is not None for job in self._jobs.values())
 
     def get_output(self, task: Task) -> Output | None:
         job = self._jobs.get(task)

@@ -22,6 +22,7 @@ from tallynet.protocol.messages.tallying import (
     FragmentsRequest,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.repairers import iterate_past_repairers
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellState,
@@ -31,11 +32,6 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
-
-# Background repair puts a fragment on one of this many peers. It is looked for on twice as many,
-# because peers that have joined or returned since then may come first.
-REPAIRER_CHOICE_COUNT = 3
-REPAIRER_SEARCH_DEPTH = 2 * REPAIRER_CHOICE_COUNT
 
 
 class VoteStore:
@@ -66,6 +62,10 @@ class VoteStore:
     @property
     def current_height(self) -> int:
         return self._history.height
+
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self._fetches)
 
     @cached_property
     def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
@@ -163,11 +163,7 @@ class VoteStore:
         """Yield the peers that can have fragments of `cell` from background repair."""
         current = self._history.epoch
         if self.epoch.round_number < current.round_number:
-            for fragment_index in range(len(cell.holders)):
-                repairers = current.layout.iterate_repairers(
-                    self.epoch.height, cell.index, fragment_index
-                )
-                yield from itertools.islice(repairers, REPAIRER_SEARCH_DEPTH)
+            yield from iterate_past_repairers(current.layout, self.epoch.height, cell)
 
     def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
         cell_index = request.cell_index

@@ -1,0 +1,44 @@
+"""Limits background transfers to a share of the link, without knowing the link's rate.
+
+Each transfer is followed by a pause in proportion to its duration. So repair slows down by itself
+on a slow or busy link, and when its sources are overloaded.
+"""
+
+import math
+
+from tallynet.protocol.environment.environment import Environment
+
+TRANSFER_TIME_PERCENT = 25
+MIN_POLL_INTERVAL_SECONDS = 0.02
+
+
+class RepairBudget:
+    def __init__(self, environment: Environment) -> None:
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._start_time = math.inf  # of the transfer in progress
+        self._resume_time = self._clock.now
+
+    @property
+    def is_transfer_overdue(self) -> bool:
+        return self._clock.now > self._start_time + self._timing.demand_lease_seconds
+
+    def check_pause(self) -> bool:
+        """Return whether the pause has ended. If not, schedule a check for its end."""
+        return self._clock.check_deadline(self._resume_time)
+
+    def continue_transfer(self) -> None:
+        """Begin a transfer unless one is in progress, and schedule a check of its result."""
+        now = self._clock.now
+        self._start_time = min(self._start_time, now)
+        self._clock.schedule_check(now + max(MIN_POLL_INTERVAL_SECONDS, now - self._start_time))
+        self._clock.schedule_tick()
+
+    def end_transfer(self, cpu_seconds: float = 0.0) -> None:
+        """`cpu_seconds` is work that the clock has not shown."""
+        now = self._clock.now
+        duration = now - min(self._start_time, now) + cpu_seconds
+        pause = duration * (100 / TRANSFER_TIME_PERCENT - 1)
+        self._start_time = math.inf
+        self._resume_time = now + min(pause, self._timing.max_retry_delay_seconds)
+        self._clock.schedule_check(self._resume_time)

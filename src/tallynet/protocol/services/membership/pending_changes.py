@@ -1,0 +1,165 @@
+"""The proposer's choice of the joins and removals that a decision can make without harm."""
+
+import bisect
+import math
+from typing import NamedTuple
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.placement.layout import build_fleet_rule
+from tallynet.protocol.records.registry import Registry
+
+# A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
+MAX_JOINS_PER_DECISION = 1_000
+# In a large fleet some process has always just started, and not yet examined its rounds. One peer
+# in this many may therefore still be taking over when the leaving peers are removed.
+PEERS_PER_UNFINISHED_HANDOVER = 1_000
+
+
+class FleetState(NamedTuple):
+    """What the proposer knows of the registered peers. Its last poll has all but `reachable`."""
+
+    reachable: PeerSet
+    responders: Responders
+    lacking_labels: PeerSet
+    taking_over: PeerSet
+
+
+class Changes(NamedTuple):
+    joins: tuple[Member, ...]
+    join_nonces: tuple[int, ...]
+    removals: tuple[Removal, ...]
+    leaving: PeerSet
+
+
+class _Join(NamedTuple):
+    member: Member
+    nonce: int
+    contact: int
+    expiry: float
+
+
+class PendingChanges:
+    """The changes that were requested in one attempt. Each expires unless it is repeated."""
+
+    def __init__(self, environment: Environment, epoch: Epoch) -> None:
+        self.start_time = math.inf
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self._registry = epoch.registry
+        self._leaving = epoch.layout.leaving
+        self._joins: dict[int, _Join] = {}
+        self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
+        self._expiry = -math.inf  # of the last change
+
+    def __bool__(self) -> bool:
+        return self._clock.now < self._expiry and bool(self._joins or self._removals)
+
+    def handle_request(self, contact: int, request: ChangeRequest) -> None:
+        """The request replaces the joins that `contact` has requested before."""
+        now, registry = self._clock.now, self._registry
+        if not self:
+            self.start_time, self._joins, self._removals = now, {}, {}
+        self.start_time = min(self.start_time, now - request.join_age_seconds)
+        expiry = now + self._timing.demand_lease_seconds
+        if request.joins or request.removals:
+            self._expiry = expiry
+        self._joins = {i: join for i, join in self._joins.items() if join.contact != contact}
+        for member in request.joins:
+            if registry.is_unused_index(member.index):
+                nonce = request.nonces.get(member.index, 0)
+                self._joins[member.index] = _Join(member, nonce, contact, expiry)
+        for removal in request.removals:
+            if removal.index not in registry.removed:
+                self._removals[removal.index] = (removal, expiry)
+
+    def select_changes(self, fleet: FleetState) -> Changes:
+        now = self._clock.now
+        removals = {i: item for i, (item, expiry) in sorted(self._removals.items()) if now < expiry}
+        joins = self._limit_joins(
+            [
+                join
+                for index, join in sorted(self._joins.items())
+                if now < join.expiry and join.contact in fleet.reachable and index not in removals
+            ][:MAX_JOINS_PER_DECISION],
+            fleet,
+        )
+        members = tuple(join.member for join in joins)
+        selected, leaving = self._select_removals(list(removals.values()), members, fleet)
+        return Changes(members, tuple(join.nonce for join in joins), tuple(selected), leaving)
+
+    def _limit_joins(self, joins: list[_Join], fleet: FleetState) -> list[_Join]:
+        """Return as many as leave a quorum even if none of them ever answers, but at least one.
+
+        One join adds a fresh acceptor and raises the quorum by at most one. So does every join in
+        a network that needs all of its peers.
+        """
+        if not joins or self._settings.quorum_percent == 100:
+            return joins
+        responders = Responders(fleet.reachable, fleet.responders.restarted, fleet.responders.wiped)
+
+        def costs_quorum(count: int) -> bool:
+            added = PeerSet.from_indices(join.member.index for join in joins[:count])
+            rule = build_fleet_rule(self._settings, self._registry.indices | added)
+            return not rule.is_quorum(responders, unreachable=rule.members)
+
+        return joins[: max(1, bisect.bisect(range(1, len(joins) + 1), False, key=costs_quorum))]
+
+    def _select_removals(
+        self, removals: list[Removal], joins: tuple[Member, ...], fleet: FleetState
+    ) -> tuple[list[Removal], PeerSet]:
+        """Return the removals that take effect, and the peers that hand their data over first."""
+        registry = self._registry
+        if not removals:
+            return [], NO_PEERS
+        # These cost nothing, and would otherwise keep their devices from an answer.
+        unregistered = [item for item in removals if item.index not in registry.members]
+        after = registry.apply_changes(joins, removals)
+        if not self._has_quorum(after, fleet):
+            self._outbox.count_mark(Mark.REMOVAL_REFUSED)
+            return unregistered, NO_PEERS
+        servers = _select_inbound(registry, fleet.reachable)
+        leaving = servers - after.indices
+        unfinished = (fleet.taking_over | (servers - fleet.responders.members)) & after.indices
+        if leaving and (
+            leaving - self._leaving
+            or len(unfinished) > len(servers) // PEERS_PER_UNFINISHED_HANDOVER
+        ):
+            self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
+            removals = [item for item in removals if item.index not in leaving]
+            after = registry.apply_changes(joins, removals)
+        if not (self._has_quorum(after, fleet) and _keeps_labels(after, fleet)):
+            self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
+            removals = unregistered
+        return removals, leaving - PeerSet.from_indices(item.index for item in removals)
+
+    def _has_quorum(self, registry: Registry, fleet: FleetState) -> bool:
+        """A registry in which more than half of the peers are wiped has no quorum at all."""
+        remaining = fleet.reachable & registry.indices
+        return (
+            len(remaining) >= registry.compute_quorum(self._settings)
+            and 2 * len(fleet.responders.wiped & registry.indices) <= len(registry.members)
+            and any(registry.members[peer].accepts_inbound for peer in remaining)
+        )
+
+
+def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
+    """Labels cannot be recomputed, so a peer that has them all stays until most servers do.
+
+    Outbound-only peers do not count: a new peer cannot call them.
+    """
+    with_labels = fleet.responders.members - fleet.lacking_labels
+    servers = _select_inbound(registry, fleet.reachable)
+    return with_labels <= registry.indices or 2 * len(with_labels & servers) > len(servers)
+
+
+def _select_inbound(registry: Registry, peers: PeerSet) -> PeerSet:
+    members = registry.members
+    return PeerSet.from_indices(p for p in peers & registry.indices if members[p].accepts_inbound)

@@ -1,0 +1,192 @@
+"""The maintenance that docs/operations.md describes loses no data, and never stops the network."""
+
+import pytest
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.tallying import RestoreReply
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    join_peers,
+    list_abort_reasons,
+    list_running_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+
+def start_servers_and_phones(server_count, phone_count, seed=0):
+    indices = range(server_count + phone_count)
+    members = [build_member(index, accepts_inbound=index < server_count) for index in indices]
+    return start_network(members, FIXED_RATES, seed)
+
+
+def wait_for_repair(simulation, peer):
+    def is_repaired():
+        return get_status(simulation, peer).first_missing_round is None
+
+    simulation.wait_until(is_repaired, TIMEOUT_SECONDS, f"the repair of peer {peer}")
+
+
+def replace_disk(simulation, peer, backup=None):
+    """Restore `backup` or wipe the disk, and wait until the status allows the next step."""
+    if backup is None:
+        simulation.wipe_peer(peer)
+    else:
+        simulation.nodes[peer].replace_storage(backup)
+    simulation.start_peers([peer])
+    wait_for_repair(simulation, peer)
+
+
+def remove_peers(simulation, peers, timeout=TIMEOUT_SECONDS):
+    simulation.request_removal(simulation.nodes[max(simulation.registered)].process, peers)
+    simulation.wait_until(
+        lambda: not set(peers).intersection(simulation.registered), timeout, "the removal"
+    )
+    simulation.stop_peers(peers)
+    simulation.wait_for_catch_up(list_running_peers(simulation), TIMEOUT_SECONDS)
+
+
+def read_all_tallies(simulation):
+    for round_number in range(1, simulation.last_final_round + 1):
+        read_tally(simulation, max(simulation.registered), round_number)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("is_restore", [True, False])
+def test_acknowledged_vote_is_counted_after_every_disk_is_replaced_in_turn(is_restore, seed):
+    simulation = start_servers_and_phones(5, 1, seed)
+    backups = [simulation.nodes[server].storage.copy_contents() for server in range(5)]
+    run_round(simulation, range(6))
+    admit_votes(simulation, [5])
+    simulation.stop_peers([5])
+    proposer = get_status(simulation, 0).proposer
+    for server in sorted(range(5), key=lambda server: server == proposer):
+        replace_disk(simulation, server, backups[server] if is_restore else None)
+
+    assert 5 in run_round(simulation, range(5)).counted
+    assert not (is_restore and list_abort_reasons(simulation))
+
+
+def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn():
+    simulation = start_network(7, FIXED_RATES)
+    for _ in range(5):
+        run_round(simulation, range(7))
+    for peer in range(7):
+        replace_disk(simulation, peer)
+
+    read_all_tallies(simulation)
+
+
+def test_status_names_a_round_until_its_fragments_are_on_the_disk():
+    simulation = start_network(10, FIXED_RATES)
+    height = run_round(simulation, range(10)).decision.height
+    assert get_status(simulation, 0).first_missing_round is None
+    simulation.network.lost_types.add(RestoreReply)
+    simulation.wipe_peer(0)
+    simulation.start_peers([0])
+    assert get_status(simulation, 0).first_missing_round == 1  # it is not ready
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 0).first_missing_round == 1
+
+    simulation.network.lost_types.clear()
+    wait_for_repair(simulation, 0)
+    assert simulation.nodes[0].storage.read_rows(Table.FRAGMENT, height)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_data_stays_readable_while_each_server_is_replaced_by_a_new_one(server_count):
+    simulation = start_servers_and_phones(server_count, 4)
+    for server in range(server_count):
+        for _ in range(3):
+            run_round(simulation, list(simulation.registered))
+        join_peers(simulation, 1)
+        remove_peers(simulation, [server])
+
+    read_all_tallies(simulation)
+    assert get_status(simulation, max(simulation.registered)).first_missing_round is None
+
+
+def test_removal_of_most_holders_takes_effect_while_rounds_continue():
+    simulation = start_network(12, FIXED_RATES)
+    run_round(simulation, range(12))
+    simulation.request_removal(simulation.nodes[11].process, range(9))
+    for _ in range(20):
+        run_round(simulation, list(simulation.registered))
+        simulation.scheduler.advance_time(1.5)
+        if len(simulation.registered) == 3:
+            break
+    assert list(simulation.registered) == [9, 10, 11]
+    simulation.stop_peers(range(9))
+
+    read_all_tallies(simulation)
+    assert list_abort_reasons(simulation) == []
+
+
+def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
+    simulation = start_network(4, FIXED_RATES)
+    run_round(simulation, range(4))
+    simulation.network.lost_types.add(RestoreReply)
+    simulation.request_removal(simulation.nodes[3].process, [0])
+    simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds)
+    assert list(simulation.chain.epoch.layout.leaving) == [0]
+
+    simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+
+
+def test_repaired_fragments_are_found_after_the_network_has_grown():
+    simulation = start_servers_and_phones(2, 8)
+    simulation.stop_peers([1])
+    for _ in range(4):  # only peer 0 holds the later rounds
+        run_round(simulation, list_running_peers(simulation))
+    start_peers(simulation, [1])
+    remove_peers(simulation, [0])
+    simulation.network.lost_types.add(RestoreReply)  # no repair follows the joins
+    join_peers(simulation, 30)
+    simulation.network.lost_types.clear()
+
+    read_all_tallies(simulation)
+
+
+def test_only_server_fetches_old_labels_from_outbound_only_peers():
+    simulation = start_servers_and_phones(1, 4)
+    for _ in range(3):
+        run_round(simulation, range(5))
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+
+    simulation.clients[0].read_round(1)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+
+def test_repair_reaches_old_rounds_while_rounds_are_fast():
+    simulation = start_network(10, Timing(repair_delay_seconds=30, measurement_interval_seconds=0))
+    run_round(simulation, range(10))
+    simulation.stop_peers(range(3))
+    for _ in range(12):
+        run_round(simulation, range(3, 10))
+        simulation.scheduler.advance_time(5)
+    assert simulation.count_marks()[Mark.FRAGMENT_REPAIRED]
+    simulation.stop_peers(range(3, 6))  # 4 of the 10 holders remain; a vote needs 5 fragments
+
+    read_tally(simulation, 9, 1)
+
+
+@pytest.mark.parametrize(("peer_count", "offline_count"), [(6, 1)])
+def test_disks_can_be_replaced_in_turn_while_other_peers_are_offline(peer_count, offline_count):
+    simulation = start_network(peer_count, FIXED_RATES)
+    simulation.stop_peers(range(offline_count))
+    online_peers = range(offline_count, peer_count)
+    run_round(simulation, online_peers)
+    for peer in online_peers:
+        replace_disk(simulation, peer)
+
+    assert sorted(run_round(simulation, online_peers).counted) == list(online_peers)
+    read_all_tallies(simulation)
