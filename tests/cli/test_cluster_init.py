@@ -106,6 +106,7 @@ def test_failure_while_writing_leaves_nothing(tmp_path, monkeypatch, error):
         ("--roster absent.csv", 2, "does not exist"),
         ("--peers 0", 2, "--peers"),
         ("--peers 2 --quorum-percent 59", 2, "quorum_percent is 59; expected 60 to 100"),
+        ("--peers 2 --task-digest a\b", 2, "expected printable text"),
         ("--peers 2 --classes 1", 2, "class_count is 1"),
         ("--peers 2 --straggler-timeout nan", 2, "straggler_timeout_seconds is nan"),
         ("--peers 2 --first-port 11001", 1, "overlap"),

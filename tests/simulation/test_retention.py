@@ -26,6 +26,19 @@ from tests.simulation.support import (
 REPAIR_SECONDS = Timing().repair_delay_seconds + 10 * Timing().repair_interval_seconds
 
 
+def test_overlapping_reads_hold_a_bounded_number_of_rows():
+    simulation = start_network(20)
+    run_round(simulation, range(20))
+    peer, now = simulation.nodes[0].process.peer, simulation.scheduler.now
+    ranges = list(itertools.combinations(range(0, PROBE_COUNT + 1, PROBE_COUNT // 10), 2))
+    for start, stop in ranges:
+        peer.read_tally(1, start, stop, now)
+    jobs = peer._height_states.get_state(peer.get_record(1).height).runner._jobs
+    assert sum(len(key) for key in jobs if isinstance(key, range)) <= 4 * PROBE_COUNT
+    simulation.clients[0].read_tally(1, range(1, PROBE_COUNT - 1))
+    read_tally(simulation, 0, 1)
+
+
 def test_peer_that_missed_500_rounds_catches_up_and_serves_them():
     simulation = start_network(3)
     simulation.stop_peers([2])

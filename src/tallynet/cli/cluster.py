@@ -120,6 +120,8 @@ def initialize_cluster(
         raise click.UsageError("--first-port and --first-api-port need --peers, not --roster.")
     else:
         entries = _read_entries(roster_path)
+    if not (task_digest := setting_values["task_digest"]).isprintable():
+        raise click.UsageError(f"--task-digest is {task_digest!r}; expected printable text.")
     try:
         settings = Settings(**setting_values)
     except ValueError as error:

@@ -1,6 +1,5 @@
 """A device's side of a join. Its private key is created in its peer directory and stays there."""
 
-import tempfile
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any
@@ -24,7 +23,12 @@ from tallynet.runtime.directory import (
     load_peer_directory,
 )
 from tallynet.runtime.documents import read_document, write_document
-from tallynet.runtime.files import stage_directory, sync_directory, write_new_file
+from tallynet.runtime.files import (
+    create_staging_directory,
+    stage_directory,
+    sync_directory,
+    write_new_file,
+)
 from tallynet.runtime.keys import generate_peer_key
 
 REQUEST_NAME = "request.json"
@@ -94,8 +98,8 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
     _verify_certificates([member, *certificates.contacts], genesis)
     write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
     config = build_peer_config(member, request.entry.api_port)
-    with tempfile.TemporaryDirectory(dir=peer_directory) as temporary_name:
-        source = Path(temporary_name, "peer")
+    with create_staging_directory(peer_directory, peer_directory / CONFIG_NAME) as staging_path:
+        source = staging_path / "peer"
         create_peer_directory(source, config, (peer_directory / KEY_NAME).read_bytes(), genesis)
         # The configuration is last, so an interrupted call can be repeated. Existing state stays.
         for name in (STATE_NAME, GENESIS_NAME, CONFIG_NAME):

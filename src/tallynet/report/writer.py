@@ -9,6 +9,7 @@ import jinja2
 from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
 from tallynet.runtime.documents import encode_document
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.wording import format_count, format_duration
 
 TEST_LABELS = {
@@ -40,7 +41,7 @@ def compute_costs(report: Report) -> Costs:
 
 def write_report(report: Report, output_directory: Path) -> Path:
     """Write both files, and return the path of the page."""
-    (output_directory / "report.json").write_bytes(encode_document(report))
+    replace_file(output_directory / "report.json", encode_document(report), PUBLIC_FILE_MODE)
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("tallynet.report"),
         autoescape=True,
@@ -59,5 +60,5 @@ def write_report(report: Report, output_directory: Path) -> Path:
         tests=TEST_LABELS,
     )
     page_path = output_directory / "report.html"
-    page_path.write_text(page, encoding="utf-8")
+    replace_file(page_path, page.encode(), PUBLIC_FILE_MODE)
     return page_path

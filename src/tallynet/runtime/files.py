@@ -39,7 +39,7 @@ def replace_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> N
         path.write_bytes(content)
         return
     path = path.resolve()
-    with _create_staging_directory(path.parent, path) as staging_path:
+    with create_staging_directory(path.parent, path) as staging_path:
         write_new_file(staging_path / path.name, content, mode)
         (staging_path / path.name).replace(path)
     sync_directory(path.parent)
@@ -58,7 +58,7 @@ def stage_directory(path: Path) -> Iterator[Path]:
         _require_empty(path)
     parent = path if path.exists() else path.parent
     parent.mkdir(parents=True, exist_ok=True)
-    with _create_staging_directory(parent, path) as staging_path:
+    with create_staging_directory(parent, path) as staging_path:
         yield staging_path
         sync_tree(staging_path)
         with defer_interruption():
@@ -77,7 +77,7 @@ def _require_empty(path: Path, *ignored_names: str) -> None:
 
 
 @contextlib.contextmanager
-def _create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
+def create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
     """Yield a locked directory in `parent`, and remove it afterwards. Errors name `target`."""
     _remove_abandoned_directories(parent, target)
     prefix = _format_staging_prefix(target)

@@ -3,6 +3,7 @@
 import asyncio
 import io
 import weakref
+from collections.abc import Callable, Hashable
 
 import numpy as np
 
@@ -15,20 +16,20 @@ class NpzEncoder:
     def __init__(self, class_count: int) -> None:
         self._class_count = class_count
         self._lock = asyncio.Lock()
-        self._bodies: weakref.WeakValueDictionary[object, memoryview] = (
-            weakref.WeakValueDictionary()
-        )
+        self._bodies = weakref.WeakValueDictionary[Hashable, memoryview]()
 
-    async def encode_tally(self, round_number: int, tally: Tally | None = None) -> memoryview:
-        key = tally and (round_number, tally.start, tally.stop)
+    async def encode_tally(
+        self, key: Hashable, read_tallies: Callable[[], list[Tally] | None]
+    ) -> memoryview | None:
+        """`read_tallies` returns at most one. It is called late, so no waiting request has rows."""
         async with self._lock:
-            if (body := self._bodies.get(key)) is None:
-                body = await asyncio.to_thread(_encode_npz, self._class_count, tally)
+            if (body := self._bodies.get(key)) is None and (tallies := read_tallies()) is not None:
+                body = await asyncio.to_thread(_encode_npz, self._class_count, *tallies)
                 self._bodies[key] = body
         return body
 
 
-def _encode_npz(class_count: int, tally: Tally | None) -> memoryview:
+def _encode_npz(class_count: int, tally: Tally | None = None) -> memoryview:
     """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
     no_entries = np.zeros(0, np.int32)
     row_offsets = np.zeros(1, np.int64) if tally is None else tally.row_offsets

@@ -164,13 +164,16 @@ class Routes:
             tally = self._peer.read_tally(round_number, start, stop, time.monotonic(), permission)
             return None if tally is None else [tally]
 
-        tallies = await self._fetch_final_result(round_number, parse_timeout(request), read_tallies)
-        if tallies is None:
+        is_fetched = await self._fetch_final_result(
+            round_number, parse_timeout(request), lambda: read_tallies() is not None or None
+        )
+        key = (round_number, start, stop)
+        if not (is_fetched and (body := await self._npz_encoder.encode_tally(key, read_tallies))):
             message = (
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
             raise ApiError(503, "unavailable", message)
-        return Response(await self._npz_encoder.encode_tally(round_number, *tallies), BINARY_TYPE)
+        return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")

@@ -34,6 +34,8 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally, merge_tallies
 from tallynet.tally.vector import DecodeError
 
+MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
+
 _Vote = tuple[int, VoteId]  # with its voter
 
 
@@ -110,8 +112,7 @@ class TaskRunner:
         self, start: int, stop: int, tally_digest: bytes, permission: TallyPermission | None
     ) -> Tally | None:
         """Return rows of the tally that has `tally_digest`, or demand them and return None."""
-        if (job := self._jobs.get(range(start, stop))) is None:
-            job = self._add_job(range(start, stop), self._graph.list_read_edges(start, stop))
+        job = self._get_read_job(start, stop)
         job.permission = permission
         self._demand_job(job, NO_PEERS)
         if job.output is not None and job.output.digest != tally_digest:
@@ -151,6 +152,17 @@ class TaskRunner:
 
     def _get_job(self, task: Task) -> _Job:
         return self._jobs.get(task) or self._add_job(task, self._graph.list_inputs(task))
+
+    def _get_read_job(self, start: int, stop: int) -> _Job:
+        """Reads of the same parts share a job. Above a limit, all further ones share the whole."""
+        edges = self._graph.list_read_edges(start, stop)
+        parts = [edge for edge in edges if edge.start < stop and start < edge.stop]
+        rows = range(parts[0].start, parts[-1].stop) if parts else range(0)
+        held_count = sum(len(key) for key in self._jobs if isinstance(key, range))
+        if rows not in self._jobs and held_count > MAX_READ_COPIES * self._settings.probe_count:
+            rows = range(self._settings.probe_count)
+            edges = self._graph.list_read_edges(0, rows.stop)
+        return self._jobs.get(rows) or self._add_job(rows, edges)
 
     def _add_job(self, key: Task | range, inputs: list[Edge]) -> _Job:
         task = key if isinstance(key, Task) else None
