@@ -198,5 +198,6 @@ def test_empty_selection_is_refused(tmp_path, roster_path, option, value, expect
 
 def test_missing_or_damaged_manifest_is_named(tmp_path):
     assert "has no cluster.json" in run_command("cluster", "stop", tmp_path, exit_code=1)
-    (tmp_path / "cluster.json").write_text("{")
-    assert "cannot use" in run_command("cluster", "stop", tmp_path, exit_code=1)
+    for text in ("{", '{"peers": []}'):
+        (tmp_path / "cluster.json").write_text(text)
+        assert "cannot use" in run_command("cluster", "start", tmp_path, exit_code=1)

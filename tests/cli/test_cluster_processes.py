@@ -168,6 +168,12 @@ def test_too_little_memory_is_named(create_stopped_cluster, monkeypatch):
     assert_start_fails(create_stopped_cluster(2), "too little memory: 2 peers need")
 
 
+def test_memory_limit_of_a_container_counts(create_stopped_cluster, monkeypatch, tmp_path_factory):
+    (path := tmp_path_factory.mktemp("cgroup") / "memory.max").write_text(f"{2**26}\n")
+    monkeypatch.setattr("tallynet.cluster.preflight.CGROUP_MEMORY_LIMIT_PATH", path)
+    assert_start_fails(create_stopped_cluster(2), "and 64 MiB are available")
+
+
 def test_too_few_file_descriptors_are_named(create_stopped_cluster, monkeypatch):
     monkeypatch.setattr(resource, "getrlimit", lambda _: (20, 20))
     assert_start_fails(create_stopped_cluster(2), "the hard limit (`ulimit -Hn`) is 20")

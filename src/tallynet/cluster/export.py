@@ -30,6 +30,8 @@ def export_cluster(cluster: Cluster, output_directory: Path) -> Cluster:
             source, path = cluster.get_peer_directory(peer), staging_path / peer.directory
             if staging_path.is_relative_to(source.resolve()):
                 raise OperatorError(f"{output_directory} is inside the peer directory {source}")
+            if not path.resolve().is_relative_to(staging_path):
+                raise OperatorError(f"{source} is outside {cluster.directory}; copy it separately")
             try:
                 shutil.copytree(source, path, copy_function=copy_file, dirs_exist_ok=True)
             except shutil.Error as error:

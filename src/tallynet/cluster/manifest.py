@@ -3,9 +3,9 @@
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Self
+from typing import Annotated, Self
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tallynet.client import Client, format_api_url
 from tallynet.cluster.roster import normalize_host
@@ -31,7 +31,7 @@ class PeerEntry(Struct, frozen=True):
 
 
 class _Manifest(Struct):
-    peers: tuple[PeerEntry, ...]
+    peers: Annotated[tuple[PeerEntry, ...], Meta(min_length=1)]
 
 
 @dataclass(frozen=True)

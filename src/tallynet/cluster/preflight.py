@@ -1,8 +1,10 @@
 """Check that this machine can run the peers of a cluster before any of them starts."""
 
+import contextlib
 import errno
 import resource
 import socket
+from pathlib import Path
 
 import psutil
 
@@ -14,6 +16,7 @@ from tallynet.runtime.hosts import find_own_addresses, get_family
 from tallynet.runtime.limits import TransportLimits
 
 MEMORY_BYTES_PER_PEER = 48 * 2**20  # of an idle peer, without the pages that processes share
+CGROUP_MEMORY_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
 BASE_DESCRIPTOR_COUNT = 64
 CONNECTIONS_PER_LINK = 2  # both peers may connect at once
 
@@ -37,11 +40,19 @@ def check_machine(cluster: Cluster) -> None:
 
 def check_memory(peer_count: int, learner_bytes_per_peer: int = 0) -> None:
     required_bytes = peer_count * (MEMORY_BYTES_PER_PEER + learner_bytes_per_peer)
-    if (available_bytes := psutil.virtual_memory().available) < required_bytes:
+    if (available_bytes := _measure_available_memory()) < required_bytes:
         raise OperatorError(
             f"too little memory: {peer_count} peers need about {required_bytes // 2**20} MiB, and "
             f"{available_bytes // 2**20} MiB are available; start fewer peers on this machine"
         )
+
+
+def _measure_available_memory() -> int:
+    """In a container, psutil reports the memory of the host."""
+    available_bytes = psutil.virtual_memory().available
+    with contextlib.suppress(OSError, ValueError):  # no cgroup v2, or the limit is "max"
+        return min(available_bytes, int(CGROUP_MEMORY_LIMIT_PATH.read_text()))
+    return available_bytes
 
 
 def _check_descriptor_limit(member_count: int) -> None:
