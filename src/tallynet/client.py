@@ -3,7 +3,9 @@
 import contextlib
 import http.client
 import io
-from collections.abc import Callable, Mapping, Sequence
+import secrets
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -19,6 +21,7 @@ from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
+from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, verify_proof
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import ABSTAIN, CountExponents, Vector, serialize_vector
 
@@ -116,6 +119,7 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "no_counts": NoCountsError,
 }
 _MAX_VOTE_FILE_BYTES = 8 * MAXIMUM_PROBE_COUNT + 2**16  # int64 values and a header
+_CONNECT_ATTEMPT_COUNT = 3  # a proof can fail in the first milliseconds of a peer
 _INVALID_BODY_STATUSES = (400, 413, 422)
 
 
@@ -127,6 +131,8 @@ def format_api_url(api_port: int) -> str:
 class Client:
     """Each request uses a new connection, so threads may share a client, and it may stay idle.
 
+    On each connection, the peer proves that it has `api_token` before it gets the request.
+
     A method's `timeout` is the time in seconds for which the peer waits for the result. The client
     waits `response_timeout` seconds longer before it raises `PeerUnreachableError`.
     """
@@ -137,7 +143,7 @@ class Client:
             raise ClientError(f"api_url is {api_url!r}; expected http://HOST:PORT")
         self.api_url = api_url
         self._address = url.netloc
-        self._headers = {"Authorization": f"Bearer {api_token}"}
+        self._api_token = api_token
         self._response_timeout = response_timeout
 
     @classmethod
@@ -258,10 +264,10 @@ class Client:
         query = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(query)}" if query else path
         socket_timeout = max(0.0, query.get("timeout", 0.0)) + self._response_timeout
+        headers = {"Authorization": f"Bearer {self._api_token}"}
         try:
-            connection = http.client.HTTPConnection(self._address, timeout=socket_timeout)
-            with contextlib.closing(connection):
-                connection.request(method, target, body, self._headers)
+            with self._connect_peer(socket_timeout) as connection:
+                connection.request(method, target, body, headers)
                 response = connection.getresponse()
                 content = response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -271,6 +277,35 @@ class Client:
             error_type = _ERROR_TYPES.get(detail.code, ApiError)
             raise error_type(response.status, detail.code, detail.message)
         return response.status, content
+
+    @contextlib.contextmanager
+    def _connect_peer(self, timeout: float) -> Iterator[http.client.HTTPConnection]:
+        """Yield a connection whose other end has proved that it has the token."""
+        for _ in range(_CONNECT_ATTEMPT_COUNT):
+            connection = http.client.HTTPConnection(self._address, timeout=timeout)
+            connection.auto_open = False  # a second connection would not be authenticated
+            with contextlib.closing(connection):
+                start_time = time.monotonic()
+                connection.connect()
+                if self._request_proof(connection) > time.monotonic() - start_time:
+                    yield connection
+                    return
+        raise ConnectionError("the peer began to listen after this connection was opened")
+
+    def _request_proof(self, connection: http.client.HTTPConnection) -> float:
+        """Return for how many seconds the peer has listened."""
+        challenge = secrets.token_hex(16)
+        connection.request("HEAD", "/v1/status", headers={CHALLENGE_HEADER: challenge})
+        with connection.getresponse() as response:
+            proof = response.getheader(PROOF_HEADER)
+        if proof is None:
+            raise InvalidResponseError(
+                f"the server at {self.api_url} is not a peer of this release, so it got no request"
+            )
+        if (age := verify_proof(proof, self._api_token.encode(), challenge.encode())) is None:
+            message = f"the token is not that of the server at {self.api_url}, so it was not sent"
+            raise UnauthorizedError(HTTPStatus.UNAUTHORIZED, "unauthorized", message)
+        return age
 
     def _parse_response(self, content: bytes, parse: Callable[[bytes], _Result]) -> _Result:
         try:

@@ -1,6 +1,8 @@
 """Connects the HTTP server to the routes of one `Driver`."""
 
-from contextlib import AbstractAsyncContextManager
+import contextlib
+import time
+from collections.abc import AsyncIterator
 
 from tallynet.runtime.api.exchange import Request, Response
 from tallynet.runtime.api.fleet_routes import FleetRoutes
@@ -14,7 +16,8 @@ def list_routes(driver: Driver) -> list[Route]:
     return [*Routes(driver).list_routes(), *FleetRoutes(driver).list_routes()]
 
 
-def serve_api(driver: Driver) -> AbstractAsyncContextManager[int]:
+@contextlib.asynccontextmanager
+async def serve_api(driver: Driver) -> AsyncIterator[None]:
     config = driver.directory.config
     router = Router(list_routes(driver), config.api_token)
 
@@ -30,4 +33,6 @@ def serve_api(driver: Driver) -> AbstractAsyncContextManager[int]:
         # promises something. The client sees a closed connection, as after a crash.
         raise ConnectionAbortedError
 
-    return serve_http(handle_request, config.api_port, "the HTTP API")
+    async with serve_http(handle_request, config.api_port, "the HTTP API"):
+        router.listen_time = time.monotonic()
+        yield

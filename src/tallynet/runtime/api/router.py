@@ -2,10 +2,12 @@
 
 import hmac
 import re
+import time
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
-from tallynet.runtime.api.exchange import ApiError, Request, Response
+from tallynet.runtime.api.exchange import ApiError, Headers, Request, Response
+from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, build_proof
 from tallynet.runtime.api.tokens import derive_read_token
 
 _QUOTED_PATH_LENGTH = 100
@@ -21,6 +23,7 @@ class Router:
     """Each path has one method."""
 
     def __init__(self, routes: Iterable[Route], api_token: str) -> None:
+        self.listen_time: float | None = None  # on the monotonic clock
         self._expected_token = api_token.encode()
         self._read_token = derive_read_token(api_token).encode()
         self._routes = [(_compile_path(route.path), route) for route in routes]
@@ -39,9 +42,17 @@ class Router:
         is_read_only = hmac.compare_digest(token.strip(), self._read_token)
         if scheme.lower() != b"bearer" or not (is_expected or is_read_only):
             message = "expected the header 'Authorization: Bearer <api_token>' of this peer"
-            raise ApiError(401, "unauthorized", message, (("WWW-Authenticate", "Bearer"),))
+            headers = (("WWW-Authenticate", "Bearer"), *self._answer_challenge(request))
+            raise ApiError(401, "unauthorized", message, headers)
         if is_read_only and request.method not in ("GET", "HEAD"):
             raise ApiError(403, "read_only_token", f"{request.method} needs the peer's api_token")
+
+    def _answer_challenge(self, request: Request) -> Headers:
+        if (challenge := request.headers.get(CHALLENGE_HEADER.lower().encode())) is None:
+            return ()
+        age = 0.0 if self.listen_time is None else time.monotonic() - self.listen_time
+        tokens = (self._expected_token, self._read_token)
+        return ((PROOF_HEADER, build_proof(tokens, challenge, age)),)
 
     def _find_route(self, request: Request) -> tuple[Route, dict[str, str]]:
         for pattern, route in self._routes:
