@@ -95,6 +95,51 @@ def test_index_is_never_reused(cluster, tmp_path):
     assert read_indices(cluster) == [3]
 
 
+def test_restored_ledger_issues_no_index_twice(cluster, tmp_path):
+    old_ledger = (cluster.directory / "ledger.json").read_bytes()
+    run_operator_command("sign", cluster, create_request(tmp_path / "a", 5000))
+    (cluster.directory / "ledger.json").write_bytes(old_ledger)
+    run_operator_command("sign", cluster, create_request(tmp_path / "b", 5002))
+    assert read_indices(cluster) == [3]
+    run_operator_command("revoke", cluster, 2)
+
+
+def test_backup_on_another_machine_removes_no_wrong_device(
+    create_running_cluster, free_ports, tmp_path
+):
+    cluster, backup = create_running_cluster(3), tmp_path / "backup"
+    shutil.copytree(cluster.directory, backup, ignore=shutil.ignore_patterns("peers"))
+    peer_directory, output_option = cluster.directory / "peers/0000", f"--output={tmp_path}/out"
+    requests = [create_request(tmp_path / str(i), free_ports[2 * i]) for i in range(3)]
+    run_operator_command("sign", cluster, requests[0])
+    assert "peer 3:" in run_command("membership", "sign", backup, requests[1], output_option)
+    run_command("membership", "install", tmp_path / "0", cluster.directory / "sign")
+    try:
+        run_command("cluster", "start", tmp_path / "0")
+    finally:
+        run_command("cluster", "stop", tmp_path / "0")
+    client = Client.from_peer_directory(peer_directory)
+    wait_until(lambda: client.get_status().registered_count == 4)
+
+    run_command("membership", "revoke", backup, 3, output_option)
+    output = run_command("membership", "submit", peer_directory, tmp_path / "out", exit_code=1)
+    assert "index 3 was issued twice" in output
+
+    options = (output_option, f"--peer={peer_directory}")
+    assert "peer 4:" in run_command("membership", "sign", backup, requests[2], *options)
+    output = run_command("membership", "sign", backup, requests[1], *options, exit_code=1)
+    assert "make a new request" in output
+    assert "--force" in run_command("membership", "revoke", backup, 3, *options, exit_code=1)
+    run_command("membership", "revoke", backup, 3, "--force", *options)
+    run_command("membership", "submit", peer_directory, tmp_path / "out")
+    wait_until(lambda: client.get_status().registered_count == 3)
+
+    (cluster.directory / "next-index.json").unlink()
+    (cluster.directory / "ledger.json").write_text("{}")
+    run_operator_command("sign", cluster, requests[2])  # a peer of the directory runs
+    assert read_indices(cluster) == [4]
+
+
 def test_concurrent_batches_get_distinct_indices(cluster, tmp_path):
     requests = [create_request(tmp_path / str(port), port) for port in range(5000, 5008)]
     with ThreadPoolExecutor(len(requests)) as executor:
@@ -199,6 +244,23 @@ def test_cluster_commands_accept_the_directory_of_a_device(
         assert "of 3 registered peers" in run_command("cluster", "status", directory)
     finally:
         assert "Stopped 1 peer" in run_command("cluster", "stop", directory)
+
+
+def test_refused_removal_is_reported_and_blocks_no_later_one(create_running_cluster):
+    cluster = create_running_cluster(4)
+    arguments = ("membership", "submit", cluster.directory / "peers/0000")
+    run_command("cluster", "stop", cluster.directory, "--peer", 3)
+    run_operator_command("revoke", cluster, 1, 2)
+    output = run_command(*arguments, cluster.directory / "revoke", exit_code=1)
+    assert "1 reachable peers would remain, and the quorum would be 2" in output
+    client = cluster.peers[0].create_client()
+    pending = client.get_status().pending_removals
+    assert (pending.count, pending.state) == (2, "refused")
+
+    run_operator_command("revoke", cluster, 3)
+    assert "Submitted 1 removal" in run_command(*arguments, cluster.directory / "revoke")
+    wait_until(lambda: client.get_status().pending_removals is None)
+    assert [member.index for member in client.get_members().members] == [0, 1, 2]
 
 
 def test_removed_peer_no_longer_counts(create_running_cluster, create_stopped_cluster):

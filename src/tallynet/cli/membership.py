@@ -1,5 +1,6 @@
 """`tallynet membership`."""
 
+import time
 from pathlib import Path
 from typing import Any
 
@@ -11,11 +12,12 @@ from tallynet.cli.options import (
     OUTPUT_DIRECTORY,
     OUTPUT_FILE,
     PORT,
+    SECONDS,
 )
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
-from tallynet.cluster.ledger import LEDGER_NAME
+from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
@@ -24,6 +26,17 @@ from tallynet.runtime.api.bodies import MemberEntry, MemberList
 from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.documents import encode_document, read_document, write_document
 from tallynet.wording import format_count
+
+_POLL_SECONDS = 0.1
+
+peer_option = click.option(
+    "--peer",
+    "client",
+    type=EXISTING_DIRECTORY,
+    callback=lambda _context, _option, path: path and Client.from_peer_directory(path),
+    help="Directory of a running peer whose registry completes the ledger, as after a restore. "
+    "By default, any peer of DIRECTORY that runs.",
+)
 
 
 @click.group()
@@ -56,10 +69,13 @@ def request_certificate(peer_directory: Path, host: str, cohort: str, **fields: 
 @click.argument("directory", type=EXISTING_DIRECTORY)
 @click.argument("requests", type=EXISTING_FILE, nargs=-1, required=True)
 @click.option("--output", type=OUTPUT_FILE, required=True, help="File for the certificates.")
-def sign_certificates(directory: Path, requests: tuple[Path, ...], output: Path) -> None:
+@peer_option
+def sign_certificates(
+    directory: Path, requests: tuple[Path, ...], output: Path, client: Client | None
+) -> None:
     """As the operator, offline: sign the REQUESTS for the network of DIRECTORY."""
     _check_output_path(directory, output)
-    certificates = sign_requests(directory, requests)
+    certificates = sign_requests(directory, requests, client)
     write_document(output, certificates)
     for path, member in zip(requests, certificates.members, strict=True):
         click.echo(f"peer {member.index}: {path}")
@@ -86,10 +102,14 @@ def install_membership(peer_directory: Path, certificates_path: Path) -> None:
 @click.argument("directory", type=EXISTING_DIRECTORY)
 @click.argument("indices", type=int, nargs=-1, required=True)
 @click.option("--output", type=OUTPUT_FILE, required=True, help="File for the signed removals.")
-def revoke_certificates(directory: Path, indices: tuple[int, ...], output: Path) -> None:
+@click.option("--force", is_flag=True, help="Also remove a peer whose index was issued twice.")
+@peer_option
+def revoke_certificates(
+    directory: Path, indices: tuple[int, ...], output: Path, force: bool, client: Client | None
+) -> None:
     """As the operator, offline: sign the removal of the peers INDICES."""
     _check_output_path(directory, output)
-    removals = sign_removals(directory, indices)
+    removals = sign_removals(directory, indices, client, force=force)
     write_document(output, removals)
     click.echo(f"Signed {format_count(len(removals), 'removal')} for `tallynet membership submit`.")
 
@@ -97,11 +117,28 @@ def revoke_certificates(directory: Path, indices: tuple[int, ...], output: Path)
 @membership.command("submit")
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @click.argument("removals_path", metavar="REMOVALS", type=EXISTING_FILE)
-def submit_removals(peer_directory: Path, removals_path: Path) -> None:
+@click.option(
+    "--timeout", type=SECONDS, default=60.0, help="Longest wait for the network's answer."
+)
+def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -> None:
     """Submit signed REMOVALS through the running peer of PEER_DIRECTORY."""
     removals = read_document(removals_path, list[Removal])
-    Client.from_peer_directory(peer_directory).submit_removals(removals)
-    click.echo(f"Submitted {format_count(len(removals), 'removal')} for the next decision.")
+    client, deadline = Client.from_peer_directory(peer_directory), time.monotonic() + timeout
+    client.submit_removals(removals)
+    while (pending := client.get_status().pending_removals) and pending.state == "submitted":
+        if time.monotonic() >= deadline:
+            break
+        time.sleep(_POLL_SECONDS)
+    count = format_count(len(removals), "removal")
+    if pending is None:
+        click.echo(f"The network has applied {count}.")
+    elif pending.state == "accepted":
+        click.echo(f"Submitted {count}; {pending.reason}.")
+    else:
+        raise OperatorError(
+            f"the network has not accepted {count}: {pending.reason}. The peer repeats the batch "
+            "for 10 minutes; see pending_removals in its status"
+        )
 
 
 @membership.command("list")
@@ -152,7 +189,7 @@ def _format_members(members: list[MemberEntry]) -> str:
 
 def _check_output_path(directory: Path, output: Path) -> None:
     """Protect the files that cannot be recreated, and fail before anything is signed."""
-    names = (OPERATOR_KEY_NAME, LEDGER_NAME, GENESIS_NAME, MANIFEST_NAME)
+    names = (OPERATOR_KEY_NAME, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
     if output.resolve() in {(directory / name).resolve() for name in names}:
         raise OperatorError(f"--output {output} belongs to the cluster; name another file")
     if not output.parent.is_dir():

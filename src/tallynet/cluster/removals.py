@@ -1,20 +1,27 @@
-"""Learn from the decisions of a running network which peers it has removed."""
+"""Learn from the decisions of a running network which peers it has added and removed."""
 
 import contextlib
+import itertools
+from collections.abc import Iterator
 
 from tallynet.client import Client, ClientError
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
+from tallynet.protocol.records.decision import Decision
+
+
+def iterate_decisions(client: Client, known_height: int) -> Iterator[Decision]:
+    """Yield the decisions above `known_height`, until `client` has no further one or fails."""
+    with contextlib.suppress(ClientError):
+        for height in itertools.count(known_height + 1):
+            yield Decision.decode_record(client.get_decision(height))
 
 
 class RemovalReader:
     def __init__(self) -> None:
-        self._next_height = BOOTSTRAP_HEIGHT
+        self._known_height = 0
         self.removed_indices: set[int] = set()
 
     def read_new_decisions(self, client: Client) -> None:
-        """Continue until `client` has no further decision or fails. Any peer can continue."""
-        with contextlib.suppress(ClientError):
-            while True:
-                decision = Decision.decode_record(client.get_decision(self._next_height))
-                self.removed_indices.update(removal.index for removal in decision.removals)
-                self._next_height += 1
+        """Any peer can continue where another has failed."""
+        for decision in iterate_decisions(client, self._known_height):
+            self.removed_indices.update(removal.index for removal in decision.removals)
+            self._known_height = decision.height

@@ -81,11 +81,13 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     signature: bytes = b""  # by the operator; empty for the members of the genesis
 
 
-class Removal(Struct, frozen=True, array_like=True):
+class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The operator's order to remove peer `index` and revoke its key."""
 
     index: PeerIndex
     signature: bytes = b""
+    # If set, the order removes no other key: a stale ledger can have issued the index twice.
+    public_key: bytes = b""
 
 
 class Genesis(HashedRecord, frozen=True):

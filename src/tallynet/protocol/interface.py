@@ -96,6 +96,14 @@ Cause = Literal[
 ]
 
 
+class PendingRemovals(Struct, frozen=True):
+    """The removals that were submitted through this peer, and have not taken effect."""
+
+    count: int
+    state: Literal["submitted", "accepted", "refused"]
+    reason: str
+
+
 class Status(Struct, frozen=True):
     peer: int
     state: Literal["catching_up", "ready"]
@@ -113,6 +121,7 @@ class Status(Struct, frozen=True):
     progress: Progress
     cause: Cause
     vote: Literal["none", "pending", "admitted"]  # of this peer, in the open attempt
+    pending_removals: PendingRemovals | None
 
 
 class AbortedAttempt(Struct, frozen=True):

@@ -60,7 +60,7 @@ from tallynet.protocol.messages.history import (
     LabelsRequest,
 )
 from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest, Ping, Pong
-from tallynet.protocol.messages.membership import JoinRequest
+from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import ForwardedReply
 from tallynet.protocol.messages.tallying import TaskRequest
@@ -150,6 +150,7 @@ class Peer:
             MeasurementRequest: self._meter.handle_request,
             MeasurementReply: self._meter.handle_reply,
             JoinRequest: self._handle_join_request,
+            RemovalReply: self._membership.handle_removal_reply,
         }
         self._attempt = self._start_attempt()
 
@@ -266,6 +267,7 @@ class Peer:
             cause=cause,
             conflicting_peers=list(self.conflicting_peers),
             vote="none" if voter is None else voter.state,
+            pending_removals=self._membership.describe_removals(),
         )
 
     def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:

@@ -32,6 +32,11 @@ class Registry:
     def is_unused_index(self, index: int) -> bool:
         return index not in self.members and index not in self.removed
 
+    def names_other_key(self, removal: Removal) -> bool:
+        """Return whether `removal` is meant for another key than the one that has its index."""
+        member = self.members.get(removal.index)
+        return member is not None and removal.public_key not in (b"", member.public_key)
+
     def apply_changes(
         self,
         joins: Iterable[Member],

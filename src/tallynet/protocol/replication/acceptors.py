@@ -132,6 +132,8 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
         if not all(epoch.registry.is_unused_index(member.index) for member in decision.joins):
             raise RemoteProtocolError("a peer joins with an index that is already used")
+        if any(map(epoch.registry.names_other_key, decision.removals)):
+            raise RemoteProtocolError("a removal names another key than the registered one")
         if not isinstance(outcome, Final):
             return None
         if len(outcome.closed_set_checksums) != len(epoch.layout.cells):

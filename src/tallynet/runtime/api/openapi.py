@@ -95,6 +95,7 @@ _OPERATIONS = {
         {
             400: "invalid_body",
             403: "read_only_token",
+            409: "other_key",
             413: "body_too_large",
             422: "invalid_signature",
             503: "catching_up",

@@ -197,6 +197,9 @@ class Routes:
         await asyncio.to_thread(self._verify_removals, body.removals)
         if not self._peer.is_ready:
             raise self._build_catching_up_error()
+        for removal in filter(self._peer.registry.names_other_key, body.removals):
+            message = f"index {removal.index} was issued twice; the revoked key is not registered"
+            raise ApiError(409, "other_key", message)
         self._peer.submit_removals(body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)

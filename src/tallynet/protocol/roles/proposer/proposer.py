@@ -132,6 +132,8 @@ class Proposer:
         self.supervisor.check_timeouts()
         leader = self._leader
         if leader is not None and leader.is_prepared and not leader.entries:
+            if self._is_poll_complete and self._changes.removal_time <= self._request_time:
+                self._changes.answer_removals(self._describe_fleet(leader, leader.promised.members))
             self._propose_decision(leader)
         if self._needs_ballot() and self._clock.check_deadline(self._ballots.start_time):
             self._start_ballot()
@@ -145,6 +147,7 @@ class Proposer:
         if self._leader is None:
             return True
         is_due = bool(self._unpolled) or self._stable_time < math.inf
+        is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
         if poll_age >= self._timing.max_retry_delay_seconds:
@@ -267,8 +270,10 @@ class Proposer:
         self._broadcast_request(leader.build_accept(0))
 
     def _select_changes(self, leader: Leader, reachable: PeerSet) -> Changes:
-        fleet = FleetState(reachable, leader.promised, self._lacking_labels, self._taking_over)
-        return self._changes.select_changes(fleet)
+        return self._changes.select_changes(self._describe_fleet(leader, reachable))
+
+    def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
+        return FleetState(reachable, leader.promised, self._lacking_labels, self._taking_over)
 
     def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
         # A process that is confirmed before this decision is fresh for round 1.

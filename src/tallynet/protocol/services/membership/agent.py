@@ -8,7 +8,8 @@ from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest
+from tallynet.protocol.interface import PendingRemovals
+from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 # A removal that the proposer keeps refusing is dropped after this many seconds.
@@ -46,16 +47,34 @@ class MembershipAgent:
         self._history = history
         self._joining: dict[int, _JoiningProcess] = {}
         self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
+        self._removal_reply: RemovalReply | None = None
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
         self._requested_height = 0
         self._withdrawal_expiry = -math.inf  # until when the proposer may have older joins
         self._retries = detector.create_retries()
 
     def submit_removals(self, removals: list[Removal]) -> None:
+        """A batch that is refused would cause the refusal of this one too, so it is withdrawn."""
+        if self._removal_reply is not None and self._removal_reply.is_refused:
+            self._removals = {}
+        self._removal_reply = None
         expiry = self._clock.now + REMOVAL_LIFETIME_SECONDS
         self._removals |= {removal.index: (removal, expiry) for removal in removals}
         self._retries = self._detector.create_retries()
         self._clock.schedule_tick()
+
+    def describe_removals(self) -> PendingRemovals | None:
+        if not (count := len(self._removals.keys() - self._history.epoch.registry.removed)):
+            return None
+        if (reply := self._removal_reply) is None:
+            return PendingRemovals(count, "submitted", "the proposer has not answered yet")
+        return PendingRemovals(count, "refused" if reply.is_refused else "accepted", reply.reason)
+
+    def handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
+        if sender in self._history.epoch.registry.members and set(reply.peers) == set(
+            self._removals
+        ):
+            self._removal_reply = reply
 
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
         if request.member.index != sender:
@@ -128,6 +147,7 @@ class MembershipAgent:
         self._removals = {
             index: (removal, renewed_expiry if index in epoch.layout.leaving else expiry)
             for index, (removal, expiry) in self._removals.items()
-            if now < expiry and index not in epoch.registry.removed
+            if now < expiry
+            and not (index in epoch.registry.removed or epoch.registry.names_other_key(removal))
         }
         return [removal for removal, _ in self._removals.values()]

@@ -10,7 +10,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.registry import Registry
 
@@ -49,21 +49,24 @@ class PendingChanges:
 
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self.start_time = math.inf
+        self.removal_time = -math.inf  # of the last change to the requested removals
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
         self._timing = environment.identity.timing
+        self._height = epoch.height
         self._registry = epoch.registry
         self._leaving = epoch.layout.leaving
         self._joins: dict[int, _Join] = {}
-        self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
+        self._removals: dict[int, tuple[list[Removal], float]] = {}  # by contact, with an expiry
+        self._unanswered: dict[int, PeerSet] = {}  # by contact: the peers that it asks to remove
         self._expiry = -math.inf  # of the last change
 
     def __bool__(self) -> bool:
         return self._clock.now < self._expiry and bool(self._joins or self._removals)
 
     def handle_request(self, contact: int, request: ChangeRequest) -> None:
-        """The request replaces the joins that `contact` has requested before."""
+        """The request replaces the changes that `contact` has requested before."""
         now, registry = self._clock.now, self._registry
         if not self:
             self.start_time, self._joins, self._removals = now, {}, {}
@@ -76,13 +79,34 @@ class PendingChanges:
             if registry.is_unused_index(member.index):
                 nonce = request.nonces.get(member.index, 0)
                 self._joins[member.index] = _Join(member, nonce, contact, expiry)
-        for removal in request.removals:
-            if removal.index not in registry.removed:
-                self._removals[removal.index] = (removal, expiry)
+        previous_removals, _ = self._removals.pop(contact, ([], 0))
+        removals = [
+            removal
+            for removal in request.removals
+            if not (removal.index in registry.removed or registry.names_other_key(removal))
+        ]
+        if removals:
+            self._removals[contact] = (removals, expiry)
+            self._unanswered[contact] = PeerSet.from_indices(r.index for r in request.removals)
+            if removals != previous_removals:
+                self.removal_time = now
+
+    def answer_removals(self, fleet: FleetState) -> None:
+        """`fleet` is from a poll that began after `removal_time`."""
+        if not self._unanswered:
+            return
+        changes, removals = self.select_changes(fleet), self._collect_removals().values()
+        refusal = self._find_refusal(self._registry.apply_changes(changes.joins, removals), fleet)
+        if len(changes.removals) == len(removals):
+            verdict = (False, "the next decision applies the batch")
+        else:
+            verdict = (bool(refusal), refusal or "the other peers first copy labels and fragments")
+        for contact, peers in self._unanswered.items():
+            self._outbox.send_message(contact, RemovalReply(self._height, peers, *verdict))
+        self._unanswered = {}
 
     def select_changes(self, fleet: FleetState) -> Changes:
-        now = self._clock.now
-        removals = {i: item for i, (item, expiry) in sorted(self._removals.items()) if now < expiry}
+        now, removals = self._clock.now, self._collect_removals()
         joins = self._limit_joins(
             [
                 join
@@ -94,6 +118,10 @@ class PendingChanges:
         members = tuple(join.member for join in joins)
         selected, leaving = self._select_removals(list(removals.values()), members, fleet)
         return Changes(members, tuple(join.nonce for join in joins), tuple(selected), leaving)
+
+    def _collect_removals(self) -> dict[int, Removal]:
+        batches = (batch for batch, expiry in self._removals.values() if self._clock.now < expiry)
+        return dict(sorted({item.index: item for batch in batches for item in batch}.items()))
 
     def _limit_joins(self, joins: list[_Join], fleet: FleetState) -> list[_Join]:
         """Return as many as leave a quorum even if none of them ever answers, but at least one.
@@ -122,7 +150,7 @@ class PendingChanges:
         # These cost nothing, and would otherwise keep their devices from an answer.
         unregistered = [item for item in removals if item.index not in registry.members]
         after = registry.apply_changes(joins, removals)
-        if not self._has_quorum(after, fleet):
+        if self._find_refusal(after, fleet):
             self._outbox.count_mark(Mark.REMOVAL_REFUSED)
             return unregistered, NO_PEERS
         servers = _select_inbound(registry, fleet.reachable)
@@ -135,19 +163,23 @@ class PendingChanges:
             self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
             removals = [item for item in removals if item.index not in leaving]
             after = registry.apply_changes(joins, removals)
-        if not (self._has_quorum(after, fleet) and _keeps_labels(after, fleet)):
+        if self._find_refusal(after, fleet) or not _keeps_labels(after, fleet):
             self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
             removals = unregistered
         return removals, leaving - PeerSet.from_indices(item.index for item in removals)
 
-    def _has_quorum(self, registry: Registry, fleet: FleetState) -> bool:
-        """A registry in which more than half of the peers are wiped has no quorum at all."""
+    def _find_refusal(self, registry: Registry, fleet: FleetState) -> str:
+        """Return why `registry` would have no quorum, or "" if it would have one."""
         remaining = fleet.reachable & registry.indices
-        return (
-            len(remaining) >= registry.compute_quorum(self._settings)
-            and 2 * len(fleet.responders.wiped & registry.indices) <= len(registry.members)
-            and any(registry.members[peer].accepts_inbound for peer in remaining)
-        )
+        if len(remaining) < (quorum := registry.compute_quorum(self._settings)):
+            return (
+                f"{len(remaining)} reachable peers would remain, and the quorum would be {quorum}"
+            )
+        if 2 * len(fleet.responders.wiped & registry.indices) > len(registry.members):
+            return "over half of the remaining peers have lost their disks"
+        if not _select_inbound(registry, remaining):
+            return "no reachable peer that accepts connections would remain"
+        return ""
 
 
 def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
