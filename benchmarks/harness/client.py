@@ -88,6 +88,7 @@ class Client:
         self._peers = peers
         # By operation. Most peers give the same reply, and comparing is faster than parsing.
         self._last_replies: dict[str, tuple[bytes, dict]] = {}
+        self._statuses: dict[int, dict] = {}  # the last one of each peer
 
     async def send_request(
         self,
@@ -126,9 +127,21 @@ class Client:
             exchange.duration = round(recorder.get_time() - exchange.request_time, 4)
             if exchange.status:
                 self._summarize_reply(exchange, content)
-            if operation != "metrics" or exchange.status != 200:
+            if not self._is_redundant(exchange):
                 recorder.add_exchange(key, exchange)
         return Reply(exchange.status, exchange.body, content)
+
+    def _is_redundant(self, exchange: Exchange) -> bool:
+        """Metrics are recorded as usage, and a peer that catches up is polled many times."""
+        if exchange.operation == "status" and exchange.status == 200:
+            summary = exchange.body | {"progress": None, "proposer": None}
+            previous, self._statuses[exchange.peer] = self._statuses.get(exchange.peer), summary
+            return (
+                summary == previous
+                and summary["state"] == "catching_up"
+                and not summary["storage_error"]
+            )
+        return exchange.operation == "metrics" and exchange.status == 200
 
     def _summarize_reply(self, exchange: Exchange, content: bytes) -> None:
         last_content, body = self._last_replies.get(exchange.operation, (None, {}))

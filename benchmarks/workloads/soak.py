@@ -29,7 +29,6 @@ ACTION_WEIGHTS = {
 # in 100 rounds, plus the removals, stays below the 30% that a retained tally survives.
 DISK_LOSS_SHARE = 0.15
 MAX_FAULT_SECONDS = 10
-RECOVERY_SECONDS = 30.0  # before the last round, which has no fault and must count every vote
 
 
 def build_soak(
@@ -42,9 +41,11 @@ def build_soak(
     change_share: float = 0.1,
     voting_seconds: float = 0.5,
     probe_count: int = 50_000,
+    recovery_seconds: float = 30.0,
 ) -> Workload:
     """Kills, pauses, partitions, wipes, rollbacks, and conflicting and invalid requests.
 
+    The last round has no fault, starts after `recovery_seconds`, and must count every vote.
     With `faults_per_round=0`, it is the load for faults that are injected from outside.
     """
     random, change_count = Random(seed), int(change_share * peer_count)
@@ -77,7 +78,7 @@ def build_soak(
 
     def generate_submit_times(round_number: int) -> NDArray[np.float64]:
         times = np.random.default_rng([seed, round_number]).random(peer_count) * voting_seconds
-        return times + RECOVERY_SECONDS * (round_number == round_count)
+        return times + recovery_seconds * (round_number == round_count)
 
     changing, averaged_probe_count = {*joining, *leaving}, probe_count // 25
     return Workload(

@@ -69,13 +69,12 @@ class FaultRun:
             scipy.sparse.load_npz(io.BytesIO(npz)).toarray(),
             compute_expected_counts(round_number, record.participants),
         )
-        aborted_attempts = {aborted.attempt for aborted in record.aborted_attempts}
+        # No fault here destroys a vote, so even an abort must carry every acknowledged one over.
+        attempts = {record.attempt, *(aborted.attempt for aborted in record.aborted_attempts)}
         for acknowledgement in self.acknowledgements:
             if acknowledgement.round == round_number:
-                assert acknowledgement.attempt in aborted_attempts or (
-                    acknowledgement.attempt == record.attempt
-                    and acknowledgement.peer in record.participants
-                )
+                assert acknowledgement.attempt in attempts
+                assert acknowledgement.peer in record.participants
 
     def check_recovery(self):
         """All peers vote in one more round, and serve all rounds unchanged."""
@@ -101,6 +100,8 @@ def test_acknowledged_votes_survive_the_kill_of_their_senders(run):
     run.kill_peers(killed_peers)
     run.submit_votes(2, ALL_PEERS - killed_peers)
     run.check_round(2, ALL_PEERS - killed_peers)
+    assert run.final_records[2].participants == sorted(ALL_PEERS)
+    assert run.final_records[2].aborted_attempts == []
     run.start_peers(killed_peers)
     run.check_recovery()
 

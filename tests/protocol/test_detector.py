@@ -1,0 +1,110 @@
+"""The failure detector alone. Times follow from `Timing`, so that they can be tuned."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.links import Ping, Pong
+from tests.protocol.support import PeerParts
+
+TICK_SECONDS = Timing().tick_interval_seconds
+SUSPICION_SECONDS = Timing().ping_interval_seconds + Timing().ping_timeout_seconds
+
+
+@pytest.fixture
+def parts():
+    return PeerParts()
+
+
+def run_ticks(parts, seconds, watched=(), responsive=()):
+    """Watch the peers on each tick. Return the pinged peers, of which `responsive` ones answer."""
+    pinged, end_time = [], parts.clock.now + seconds
+    while parts.clock.now < end_time:
+        for peer in watched:
+            parts.detector.watch_peer(peer)
+        parts.begin_check(parts.clock.now + TICK_SECONDS)
+        parts.detector.check_timeouts()
+        for peer, message in parts.take_messages():
+            assert type(message) is Ping
+            pinged.append(peer)
+            if peer in responsive:
+                parts.detector.record_message(peer)
+    return pinged
+
+
+def test_only_a_watched_and_silent_peer_is_suspected_and_not_before_the_timeout(parts):
+    pinged = run_ticks(parts, SUSPICION_SECONDS - TICK_SECONDS, watched=[0, 1, 2], responsive=[2])
+    assert (set(pinged), list(parts.detector.suspected)) == ({1, 2}, [])
+    run_ticks(parts, 2 * TICK_SECONDS, watched=[0, 1, 2], responsive=[2])
+    assert list(parts.detector.suspected) == [1]
+
+
+def test_peer_that_sends_other_messages_is_never_pinged(parts):
+    for _ in range(50):
+        parts.detector.record_message(1)
+        assert run_ticks(parts, TICK_SECONDS, watched=[1]) == []
+
+
+def test_watch_that_is_not_renewed_ends(parts):
+    parts.detector.watch_peer(1)
+    run_ticks(parts, parts.timing.watch_lease_seconds + TICK_SECONDS)
+    assert run_ticks(parts, 10 * SUSPICION_SECONDS) == []
+    assert not parts.detector.suspected
+
+
+def test_pause_of_this_process_makes_no_peer_suspected(parts):
+    assert run_ticks(parts, SUSPICION_SECONDS - TICK_SECONDS, watched=[1])
+    parts.begin_check(parts.clock.now + 100)
+    parts.detector.check_timeouts()
+    assert parts.detector.watch_peer(1)
+
+
+def test_failure_and_return_each_start_a_session(parts):
+    detector = parts.detector
+    sessions = {detector.get_session(1)}
+    detector.handle_connection_failure(1)
+    sessions.add(detector.get_session(1))
+    assert detector.select_peer([1, 2]) == 2
+    assert [peer for peer, _ in parts.take_messages()] == [1]  # it is pinged at once
+    detector.record_message(1)
+    sessions.add(detector.get_session(1))
+    assert (detector.select_peer([1, 2]), len(sessions)) == (1, 3)
+
+
+@pytest.mark.parametrize("is_suspected", [False, True])
+def test_ping_shows_its_sender_as_reachable_unless_it_cannot_receive(parts, is_suspected):
+    parts.detector.handle_connection_failure(1)
+    parts.detector.handle_ping(1, Ping(1, is_suspected))
+    assert [(peer, type(message)) for peer, message in parts.take_messages()] == [(1, Pong)]
+    assert (1 in parts.detector.suspected) == is_suspected
+
+
+def test_timeouts_of_consecutive_silent_candidates_overlap(parts):
+    while parts.detector.select_peer(range(1, 10)) != 4:
+        run_ticks(parts, TICK_SECONDS, responsive=[4])
+        assert parts.clock.now < 2 * SUSPICION_SECONDS
+
+
+def test_substitute_keeps_its_work_until_the_first_candidate_returns(parts):
+    detector = parts.detector
+    detector.handle_connection_failure(1)
+    assert detector.select_substitute([1, 2, 3], current=3) == 3
+    detector.record_message(1)
+    assert detector.select_substitute([1, 2, 3], current=3) == 1
+
+
+def test_shared_suspicion_yields_to_a_recent_message_and_expires(parts):
+    detector = parts.detector
+    detector.record_message(2)
+    detector.adopt_suspicions(PeerSet.from_indices([0, 1, 2, 3]))
+    assert [detector.watch_peer(peer) for peer in (0, 1, 2)] == [True, False, True]
+    run_ticks(parts, parts.timing.shared_suspicion_lifetime_seconds + TICK_SECONDS)
+    assert detector.watch_peer(3)
+
+
+def test_shared_suspicion_of_a_peer_that_has_returned_is_ignored(parts):
+    parts.detector.handle_connection_failure(1)
+    parts.detector.record_message(1)
+    run_ticks(parts, SUSPICION_SECONDS)
+    parts.detector.adopt_suspicions(PeerSet.from_indices([1]))
+    assert parts.detector.watch_peer(1)
