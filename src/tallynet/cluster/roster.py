@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Sequence
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.hosts import is_local_address, is_loopback_host, parse_address
@@ -43,6 +43,7 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
     outbound_only: bool = False
 
     def __post_init__(self) -> None:
+        structs.force_setattr(self, "cohort", normalize_cohort(self.cohort))
         if self.host != normalize_host(self.host):
             raise RosterError(f"host is {self.host!r}; expected {normalize_host(self.host)!r}")
         if self.host in UNSPECIFIED_HOSTS and not self.outbound_only:

@@ -12,7 +12,6 @@ from tallynet.cluster.roster import (
     UNSPECIFIED_HOSTS,
     RosterEntry,
     RosterError,
-    normalize_cohort,
     normalize_host,
 )
 from tallynet.cluster.table import Row, Table, parse_integer, parse_table
@@ -114,7 +113,7 @@ def _parse_entry(columns: list[str], cells: list[str]) -> RosterEntry:
         api_port=_parse_number(values, "api_port"),
         uplink_kbps=_parse_number(values, "uplink_kbps", is_hint=True),
         downlink_kbps=_parse_number(values, "downlink_kbps", is_hint=True),
-        cohort=normalize_cohort(values["cohort"]),
+        cohort=values["cohort"],
         outbound_only=_parse_boolean(values, "outbound_only"),
     )
 
