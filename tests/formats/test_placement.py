@@ -14,7 +14,7 @@ from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.placement.layout import build_layout
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import build_task_graph
-from tallynet.protocol.records.registry import build_registry
+from tallynet.protocol.records.registry import Registry
 
 UPLINK_MIXES = (
     (0,),
@@ -49,7 +49,7 @@ def describe_placement(peer_count, uplinks, outbound_only_period, settings):
         )
         for index in range(peer_count)
     )
-    registry = build_registry(members)
+    registry = Registry(members)
     placed = registry.indices - PeerSet.from_indices(range(11, peer_count, 23))
     reachable = registry.indices - PeerSet.from_indices(range(6, peer_count, 17))
     layout = build_layout(settings, build_placement(settings, registry, placed), reachable)

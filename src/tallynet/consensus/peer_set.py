@@ -29,6 +29,11 @@ class PeerSet:
         return cls(int.from_bytes(bitmap, "little"))
 
     @classmethod
+    def from_mask(cls, mask: NDArray[np.bool_]) -> "PeerSet":
+        """Invert `build_mask`."""
+        return cls(int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little"))
+
+    @classmethod
     def decode_compact(cls, value: object) -> "PeerSet":
         """Invert `encode_compact`. Raise `ValueError` for any other `value`."""
         if isinstance(value, bytes) and len(value) <= MAX_PEER_INDEX // 8 + 1:

@@ -1,9 +1,17 @@
 """What every peer of a network knows before the first decision."""
 
-from msgspec import Struct
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Self
+
+import msgspec
+from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
 from tallynet.protocol.hashed_record import HashedRecord
+from tallynet.protocol.members import Member as Member
+from tallynet.protocol.members import PackedMembers
 
 MINIMUM_QUORUM_PERCENT = 60
 MAXIMUM_PROBE_COUNT = 1_000_000
@@ -64,23 +72,6 @@ class Settings(Struct, frozen=True, kw_only=True):
         return self.probe_count - self.averaged_probe_count
 
 
-class Member(Struct, frozen=True, array_like=True, gc=False):
-    """One registry entry. With `signature`, it is the certificate of a peer that joins later.
-
-    Append a new field after `signature`, with a default that never changes; see signatures.py.
-    """
-
-    index: PeerIndex
-    public_key: bytes
-    host: str
-    port: int
-    uplink_kbps: int = 0  # 0: unknown
-    downlink_kbps: int = 0
-    cohort: str = ""
-    accepts_inbound: bool = True
-    signature: bytes = b""  # by the operator; empty for the members of the genesis
-
-
 class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The operator's order to remove peer `index` and revoke its key."""
 
@@ -95,7 +86,26 @@ class Genesis(HashedRecord, frozen=True):
 
     settings: Settings
     operator_public_key: bytes
-    members: tuple[Member, ...]
+    members: Sequence[Member]
+
+    @classmethod
+    def decode_record(cls, data: bytes) -> Self:
+        """The members of the result are a view of `data`."""
+        fields = msgspec.msgpack.decode(data, type=dict[str, Raw])
+        if "members" not in fields:
+            raise msgspec.ValidationError("Object missing required field `members`")
+        head = super().decode_record(msgspec.msgpack.encode(fields | {"members": ()}))
+        genesis = replace(head, members=PackedMembers(fields["members"]))
+        genesis.__dict__["encoded"] = data
+        return genesis
+
+    @cached_property
+    def encoded(self) -> bytes:
+        return msgspec.msgpack.encode(self, enc_hook=list)
+
+    @cached_property
+    def packed_members(self) -> PackedMembers:
+        return PackedMembers.pack_members(self.members)
 
     def compute_digest(self) -> bytes:
         return self.compute_hash()

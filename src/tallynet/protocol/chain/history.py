@@ -3,7 +3,7 @@
 import bisect
 from array import array
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, reduce
 
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.environment.disk import Disk
@@ -14,6 +14,7 @@ from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
 from tallynet.protocol.records.registry import Registry, build_registry
+from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_rates
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
 CACHED_TAG_COUNT = 8
@@ -49,7 +50,7 @@ class History:
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._removal_heights: dict[int, int] = {}  # by removed peer
-        self._registry = build_registry(genesis.members)
+        self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
@@ -136,7 +137,7 @@ class History:
     def _build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)
         if change_count < self._applied_count:
-            return self._apply_changes(build_registry(self._genesis.members), 0, change_count)
+            return self._apply_changes(build_registry(self._genesis), 0, change_count)
         if change_count > self._applied_count:
             self._registry = self._apply_changes(self._registry, self._applied_count, change_count)
             self._applied_count = change_count
@@ -146,7 +147,7 @@ class History:
         """Apply changes `start` to `stop - 1` in one step, since each step copies the registry."""
         decisions = [self.get_decision(height) for height in self._membership_heights[start:stop]]
         return registry.apply_changes(
-            (member for decision in decisions for member in decision.joins),
+            [member for decision in decisions for member in decision.joins],
             (removal for decision in decisions for removal in decision.removals),
-            {index: kbps for decision in decisions for index, kbps in decision.uplinks.items()},
+            reduce(merge_rates, (decode_uplinks(item.uplinks) for item in decisions), NO_RATES),
         )

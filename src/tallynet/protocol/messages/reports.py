@@ -8,8 +8,8 @@ from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.messages.history import FreshnessReply, Nonces
-from tallynet.protocol.records.decision import Uplinks
 from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.uplinks import Uplinks
 
 # The peers that a message between a cell leader and the proposer has passed, the latest first.
 Route = Annotated[tuple[PeerIndex, ...], Meta(max_length=20)]

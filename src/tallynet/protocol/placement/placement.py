@@ -66,13 +66,14 @@ class Placement:
     def __init__(self, settings: Settings, registry: Registry, reachable: PeerSet) -> None:
         self.registry = registry
         self.reachable = reachable & registry.indices
-        peers = np.fromiter(registry.members, np.int32)
-        self.index_limit = limit = int(peers.max()) + 1
-        members, is_reachable = registry.members.values(), self.reachable.build_mask(limit)
-        self.is_inbound: Mask = np.zeros(limit, np.bool_)
-        self.is_inbound[peers] = [member.accepts_inbound for member in members]
-        uplink_bits = np.zeros(limit, np.int32)
-        uplink_bits[peers] = [get_uplink_kbps(member).bit_length() for member in members]
+        members = registry.members
+        self.index_limit = limit = len(members.is_inbound)
+        is_registered = registry.indices.build_mask(limit)
+        is_reachable = self.reachable.build_mask(limit)
+        peers = np.flatnonzero(is_registered).astype(np.int32)
+        self.is_inbound: Mask = members.is_inbound & is_registered
+        uplinks = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
+        uplink_bits = np.frexp(uplinks)[1]  # the bit lengths
         # Reachable peers come first, then those that accept connections, then the faster ones.
         ranks = (2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits
 
@@ -99,7 +100,7 @@ class Placement:
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
-        strata = _compute_strata(registry, ranks)
+        strata = ranks.astype(np.int64) * len(members.cohort_names) + members.cohort_numbers
         for group in (holders, others):
             group = group[np.argsort(strata[group], kind="stable")]
             self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
@@ -159,15 +160,6 @@ def _compute_loss_variance(ascending_ranks: NDArray[np.int64], cell_count: int) 
     positions = np.flatnonzero(ascending_ranks == ascending_ranks[lost_count])
     size, lost_of_rank = len(positions), lost_count - int(positions[0])
     return lost_of_rank * (size - lost_of_rank) * (cell_count - 1) // (size * cell_count**2)
-
-
-def _compute_strata(registry: Registry, ranks: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return a key by peer index that orders the peers by rank, and then by cohort."""
-    cohorts = [member.cohort for member in registry.members.values()]
-    numbers = {cohort: number for number, cohort in enumerate(sorted(set(cohorts)))}
-    strata = ranks.astype(np.int64) * len(numbers)
-    strata[list(registry.members)] += [numbers[cohort] for cohort in cohorts]
-    return strata
 
 
 def _assign_cells(ascending_strata: NDArray[np.int64], cell_count: int) -> NDArray[np.int64]:

@@ -4,17 +4,16 @@ import hashlib
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from msgspec import Raw, Struct, field
+from msgspec import Raw, Struct
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.records.uplinks import Uplinks
 
 BOOTSTRAP_HEIGHT = 1
-
-Uplinks = dict[PeerIndex, Natural]  # measured kbit/s by peer, in place of the registered rate
 
 
 class Position(NamedTuple):
@@ -52,7 +51,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     reachable: PeerSet
     joins: tuple[Member, ...] = ()
     removals: tuple[Removal, ...] = ()
-    uplinks: Uplinks = field(default_factory=dict)
+    uplinks: bytes | Uplinks = b""  # see uplinks.py
     is_rebalance_requested: bool = False
     # By the proposer's clock, for operators; they affect nothing. 0 is unknown.
     proposed_unix_ms: Natural = 0

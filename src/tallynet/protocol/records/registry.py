@@ -1,14 +1,23 @@
 """The registered peers at one height."""
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+import bisect
+import copy
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property, lru_cache
+from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.genesis import Member, Removal, Settings
+from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
+from tallynet.protocol.members import PackedMembers
+from tallynet.protocol.records.uplinks import NO_RATES, Rates, merge_rates
 from tallynet.wording import format_count
+
+_UNREGISTERED = -1
+_NO_JOINS = PackedMembers.pack_members(())
 
 
 def compute_share(count: int, percent: int) -> int:
@@ -16,18 +25,66 @@ def compute_share(count: int, percent: int) -> int:
     return (count * percent + 99) // 100
 
 
+class _MembersByIndex(Mapping[int, Member]):
+    """Looks a member up in the genesis or among the later joins, and applies its corrected rate."""
+
+    def __init__(self, initial: PackedMembers, joins: PackedMembers, removed: frozenset[int]):
+        self.initial, self.joins = initial, joins
+        columns = np.concatenate([initial.columns, joins.columns])
+        limit = int(columns["index"].max(initial=-1)) + 1
+        # All arrays are indexed by peer. `positions` count through `initial`, then `joins`.
+        self.positions = np.full(limit, _UNREGISTERED, np.int32)
+        self.positions[columns["index"]] = np.arange(len(columns))
+        self.positions[[index for index in removed if index < limit]] = _UNREGISTERED
+        self.indices = PeerSet.from_mask(self.positions != _UNREGISTERED)
+        self.is_inbound: NDArray[np.bool_] = columns["is_inbound"][self.positions]
+        self.uplink_kbps: Rates = columns["uplink_kbps"][self.positions]
+        self.cohort_names = sorted({*initial.cohorts, *joins.cohorts})
+        numbers = np.concatenate([self._number_cohorts(initial), self._number_cohorts(joins)])
+        self.cohort_numbers: NDArray[np.int32] = numbers[self.positions]
+        self._count = len(self.indices)
+
+    def __getitem__(self, index: int) -> Member:
+        if index not in self:
+            raise KeyError(index)
+        position, count = self.positions.item(index), len(self.initial)
+        member = self.initial[position] if position < count else self.joins[position - count]
+        kbps = self.uplink_kbps.item(index)
+        return member if kbps == member.uplink_kbps else replace(member, uplink_kbps=kbps)
+
+    def __contains__(self, index: Any) -> bool:
+        return 0 <= index < len(self.positions) and self.positions.item(index) != _UNREGISTERED
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.indices)
+
+    def __len__(self) -> int:
+        return self._count
+
+    def _number_cohorts(self, members: PackedMembers) -> NDArray[np.int32]:
+        numbers = [bisect.bisect_left(self.cohort_names, name) for name in members.cohorts]
+        return np.take(np.array(numbers, np.int32), members.columns["cohort"])
+
+
 class Registry:
-    def __init__(self, members: tuple[Member, ...], removed: frozenset[int] = frozenset()) -> None:
-        self.members: Mapping[int, Member] = {member.index: member for member in members}
-        self.removed = removed
-        self.indices = PeerSet.from_indices(self.members)
+    """Immutable. A change copies a few arrays, and no member of the genesis."""
+
+    def __init__(self, members: Iterable[Member]) -> None:
+        self.removed: frozenset[int] = frozenset()
+        self.members = _MembersByIndex(PackedMembers.pack_members(members), _NO_JOINS, self.removed)
+
+    @property
+    def indices(self) -> PeerSet:
+        return self.members.indices
 
     @cached_property
     def cohorts(self) -> Mapping[str, PeerSet]:
-        indices = defaultdict(list)
-        for member in self.members.values():
-            indices[member.cohort].append(member.index)
-        return {cohort: PeerSet.from_indices(indices[cohort]) for cohort in sorted(indices)}
+        numbers = self.members.cohort_numbers
+        return {
+            name: indices
+            for number, name in enumerate(self.members.cohort_names)
+            if (indices := PeerSet.from_mask(numbers == number) & self.indices)
+        }
 
     def is_unused_index(self, index: int) -> bool:
         return index not in self.members and index not in self.removed
@@ -38,17 +95,32 @@ class Registry:
         return member is not None and removal.public_key not in (b"", member.public_key)
 
     def apply_changes(
-        self,
-        joins: Iterable[Member],
-        removals: Iterable[Removal],
-        uplinks: Mapping[int, int] | None = None,
+        self, joins: Sequence[Member], removals: Iterable[Removal], uplinks: Rates = NO_RATES
     ) -> "Registry":
-        removed = self.removed | {removal.index for removal in removals}
-        members = {m.index: m for m in (*self.members.values(), *joins) if m.index not in removed}
-        for index, uplink_kbps in (uplinks or {}).items():
-            if index in members:
-                members[index] = replace(members[index], uplink_kbps=uplink_kbps)
-        return build_registry(tuple(members.values()), removed)
+        old, registry = self.members, Registry.__new__(Registry)
+        registry.removed = self.removed | {removal.index for removal in removals}
+        if joins or registry.removed != self.removed:
+            joined = PackedMembers.pack_members([*old.joins, *joins]) if joins else old.joins
+            members = _MembersByIndex(old.initial, joined, registry.removed)
+            is_kept = old.positions != _UNREGISTERED
+            np.copyto(members.uplink_kbps[: len(is_kept)], old.uplink_kbps, where=is_kept)
+        else:
+            members = copy.copy(old)
+        members.uplink_kbps = merge_rates(members.uplink_kbps, uplinks[: len(members.positions)])
+        registry.members = members
+        return intern_registry(registry)
+
+    def __eq__(self, other: object) -> bool:
+        return (
+            isinstance(other, Registry)
+            and self.removed == other.removed
+            and np.array_equal(self.members.uplink_kbps, other.members.uplink_kbps)
+            and self.members.joins == other.members.joins
+            and self.members.initial == other.members.initial
+        )
+
+    def __hash__(self) -> int:
+        return len(self.members)
 
     def compute_quorum(self, settings: Settings) -> int:
         return compute_share(len(self.members), settings.quorum_percent)
@@ -69,6 +141,10 @@ class Registry:
 
 
 @lru_cache(maxsize=4)
-def build_registry(members: tuple[Member, ...], removed: frozenset[int] = frozenset()) -> Registry:
-    """Return equal registries as one object, which `build_placement` uses as a cache key."""
-    return Registry(members, removed)
+def intern_registry(registry: Registry) -> Registry:
+    """Return equal registries as one object, so that the peers of a simulation share it."""
+    return registry
+
+
+def build_registry(genesis: Genesis) -> Registry:
+    return intern_registry(Registry(genesis.packed_members))

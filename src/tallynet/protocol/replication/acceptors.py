@@ -8,6 +8,7 @@ import msgspec
 
 from tallynet.consensus.acceptor import AcceptorState, apply_request
 from tallynet.consensus.messages import Accept, Reply, Request
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.labels import LabelStore
@@ -23,6 +24,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import EncodedLabels
 from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.tally.labels import Labels
 
@@ -128,7 +130,7 @@ class FleetAcceptor(DurableAcceptor):
         decision.check_position(epoch.position)
         self._verifier.require_signatures(list_changes(decision))
         # Otherwise the registry would depend on how many decisions a peer applies at once.
-        if not decision.uplinks.keys() <= epoch.registry.members.keys():
+        if not PeerSet.from_mask(decode_uplinks(decision.uplinks) > 0) <= epoch.registry.indices:
             raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
         if not all(epoch.registry.is_unused_index(member.index) for member in decision.joins):
             raise RemoteProtocolError("a peer joins with an index that is already used")

@@ -33,9 +33,9 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, CellEntry, compute_closed_set_checksum
-from tallynet.protocol.records.decision import Uplinks
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator

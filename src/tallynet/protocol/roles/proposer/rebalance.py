@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import build_layout
-from tallynet.protocol.records.decision import Decision, Uplinks
+from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.uplinks import Uplinks, decode_uplinks, encode_uplinks
 
 # The share of the peers that may have left, returned or corrected their uplink rate.
 MAX_DRIFT_PERCENT = 5
@@ -33,5 +34,6 @@ def plan_rebalance(
             settings, placement, decision.reachable, decision.leaving
         ).has_enough_replacements()
     ):
-        return replace(decision, uplinks=uplinks, is_rebalance_requested=True)
+        encoded_uplinks = encode_uplinks(decode_uplinks(uplinks))
+        return replace(decision, uplinks=encoded_uplinks, is_rebalance_requested=True)
     return decision

@@ -15,9 +15,10 @@ from tallynet.protocol.messages.reports import (
     VoteLost,
 )
 from tallynet.protocol.records.cell_log import combine_checksums
-from tallynet.protocol.records.decision import Final, Uplinks
+from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.services.routing.router import Router, send_routed_reply
 from tallynet.protocol.services.tallying.height_states import HeightState
 from tallynet.tally.labels import encode_labels
