@@ -74,6 +74,19 @@ async def test_source_address_is_own_host():
 
 
 @run_async
+async def test_warm_up_dials_wait_for_each_other_but_a_frame_does_not():
+    network = create_network(5)
+    hub = await start_endpoint(network, 0, warm_up_dial_count=1)
+    others = [await start_endpoint(network, index) for index in (2, 3, 4)]
+    with socket.create_server(("127.0.0.1", network.genesis.members[1].port)):  # never answers
+        for peer in range(1, 5):
+            hub.transport.connect_peer(peer)
+        await exchange_frame(hub, others[2])
+        assert hub.transport.count_connections() == 1
+    await wait_until(lambda: hub.transport.count_connections() == 3)
+
+
+@run_async
 async def test_simultaneous_dials_leave_one_connection():
     first, second = await start_pair()
     await asyncio.gather(exchange_frame(first, second), exchange_frame(second, first))

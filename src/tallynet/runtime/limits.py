@@ -29,6 +29,9 @@ class TransportLimits:
     link_count: int = 400
     # The same for an outbound-only peer. It is lower because the other side never disconnects one.
     outbound_only_link_count: int = 32
+    # At most this many connections that no frame needs yet are being opened at a time. After a
+    # rebalance, every holder needs about 100, and handshakes that queue for a core time out.
+    warm_up_dial_count: int = 8
     minimum_idle_seconds: float = 2.0
     # Above this number of unauthenticated inbound connections, the oldest one is closed.
     inbound_handshake_count: int = 1_024

@@ -104,6 +104,8 @@ class Transport:
         self._incomplete_frame_bytes_bound = 0  # likewise
         self._next_dial_time = -math.inf
         self._inbound_handshakes: dict[Connection, None] = {}  # oldest first
+        self._warm_up_queue: dict[int, None] = {}  # peers for `connect_peer`, oldest first
+        self._warm_up_links: list[_Link] = []  # those that it is dialling
         self._dialer = Dialer([], is_source_required=True)
         self._monitor: PathMonitor | None = None
         self._monitor_task: asyncio.Task[None] | None = None
@@ -160,10 +162,8 @@ class Transport:
 
     def connect_peer(self, peer: int) -> None:
         """Open a connection to `peer` before it is needed, if that is possible."""
-        if not self._is_suspended and self._find_dialable_member(peer) is not None:
-            link = self._ensure_link(peer)
-            if not (link.established or link.answered):
-                self._start_dial(link)
+        self._warm_up_queue[peer] = None
+        self._start_warm_up_dials()
 
     def send_frame(self, peer: int, frame: bytes, is_heartbeat: bool = False) -> None:
         """Send `frame`, which is not empty, after all earlier frames to `peer`.
@@ -239,6 +239,7 @@ class Transport:
         link.established.append(connection)
         self._advance_link(link)
         self._schedule_eviction()
+        self._start_warm_up_dials()
         if link.has_lost_frames:
             link.has_lost_frames = False
             self._report_reconnection(link.peer)
@@ -365,6 +366,16 @@ class Transport:
         elif not (link.dial or link.answered or link.deferred):
             del self._links[link.peer]
 
+    def _start_warm_up_dials(self) -> None:
+        links = self._warm_up_links = [link for link in self._warm_up_links if link.dial]
+        while self._warm_up_queue and len(links) < self.limits.warm_up_dial_count:
+            del self._warm_up_queue[peer := next(iter(self._warm_up_queue))]
+            if not self._is_suspended and self._find_dialable_member(peer) is not None:
+                link = self._ensure_link(peer)
+                if not (link.established or link.answered):
+                    self._start_dial(link)
+                    links.append(link)
+
     def _start_dial(self, link: _Link) -> None:
         if link.dial is None and (member := self._find_dialable_member(link.peer)) is not None:
             link.dial = Connection(self)
@@ -398,6 +409,7 @@ class Transport:
         self.counters.failures += 1
         if reason != _UNDIALABLE:  # the normal state of an outbound-only peer that is elsewhere
             log_info("connection_failed", remote=link.peer, reason=reason)
+        self._start_warm_up_dials()
         self._report_failure(link.peer)
 
     def _delete_link(self, link: _Link) -> None:
