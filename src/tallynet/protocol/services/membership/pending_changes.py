@@ -193,5 +193,4 @@ def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
 
 
 def _select_inbound(registry: Registry, peers: PeerSet) -> PeerSet:
-    members = registry.members
-    return PeerSet.from_indices(p for p in peers & registry.indices if members[p].accepts_inbound)
+    return peers & registry.indices & PeerSet.from_mask(registry.members.is_inbound)
