@@ -175,9 +175,11 @@ SEEDED_BUGS = {
         {"catch_up", "acceptor_status"},
         [
             Patch(
-                Proposer.handle_report,
-                " if self._confirmed.get(p) == n",
-                " if self._epoch.height > 1 or self._confirmed.get(p) == n",
+                Proposer.handle_freshness_request,
+                "self._take_role()",
+                "self._take_role(); height = self._epoch.height;"
+                " height > 1 and self._freshness_requests.send_replies"
+                "(2**62, height, height, NO_PEERS)",
             )
         ],
     ),

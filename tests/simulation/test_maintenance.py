@@ -179,7 +179,7 @@ def test_repair_reaches_old_rounds_while_rounds_are_fast():
     read_tally(simulation, 9, 1)
 
 
-@pytest.mark.parametrize(("peer_count", "offline_count"), [(6, 1)])
+@pytest.mark.parametrize(("peer_count", "offline_count"), [(6, 1), (10, 3)])
 def test_disks_can_be_replaced_in_turn_while_other_peers_are_offline(peer_count, offline_count):
     simulation = start_network(peer_count, FIXED_RATES)
     simulation.stop_peers(range(offline_count))

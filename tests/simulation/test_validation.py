@@ -58,6 +58,7 @@ def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
     process = simulation.nodes[next(epoch.layout.iterate_proposers(epoch.height))].process
     ballot = process.peer._attempt.fleet_acceptor.state.promised
     reply = Reply(ballot, newer_log=Log(ballot, entries))
-    message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True)
+    poll_number = process.peer._attempt._proposer._poll_number
+    message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True, poll_number=poll_number)
     with pytest.raises(RemoteProtocolError, match="exactly one proposal"):
         deliver_message(simulation, epoch.layout.ranked[0], process.index, message)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
@@ -57,6 +58,7 @@ from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -78,6 +80,7 @@ class Attempt:
         bases: UploadBases,
         get_measured_uplink: Callable[[], int],
         repair: Repair,
+        forwarder: FreshnessForwarder,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -92,6 +95,7 @@ class Attempt:
         self.store = store
         self.progress_report: ProgressReport | None = None
         self._freshness = freshness
+        self._forwarder = forwarder
         self._retries = detector.create_retries()
         self._warm_up_time: float | None = (
             self._clock.now + environment.identity.timing.warm_up_delay_seconds
@@ -132,7 +136,7 @@ class Attempt:
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
-            FreshnessRequest: self.cell_leader.handle_freshness_request,
+            FreshnessRequest: self._handle_freshness_request,
             AdmitRequest: self.cell_leader.handle_admit_request,
             Admission: self.voter.handle_admission,
             Upload: self._disperser.handle_upload,
@@ -152,7 +156,7 @@ class Attempt:
             CellReport: self._route_message,
             CellUnreachable: self._proposer.supervisor.handle_unreachable_cell,
             CloseRequest: self._route_message,
-            ProposerBlocked: self.cell_leader.handle_blocked_proposer,
+            ProposerBlocked: self._handle_blocked_proposer,
             ProgressReport: self._handle_progress_report,
             VoteLost: self._proposer.supervisor.handle_lost_vote,
             ClosedSetLost: self._proposer.supervisor.handle_lost_closed_set,
@@ -186,6 +190,7 @@ class Attempt:
         self._migration.check_timeouts()
         self.cell_leader.check_timeouts()
         self._router.check_timeouts()
+        self._forwarder.check_timeouts(self._router, self.cell.index)
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
         if self._warm_up_time is not None and self._clock.check_deadline(self._warm_up_time):
@@ -200,8 +205,21 @@ class Attempt:
         height = self.epoch.height
         self._clock.schedule_tick()
         leader = self._detector.select_peer(self.cell.iterate_leaders(height))
-        if leader is not None and self._retries.should_transmit(None, leader):
-            self._outbox.send_message(leader, FreshnessRequest(height, self._nonce))
+        # A wiped process asks again at once: the first poll has shown whether it is tolerated.
+        key = self._freshness.has_proof and height > BOOTSTRAP_HEIGHT
+        if leader is not None and self._retries.should_transmit(key, leader):
+            peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
+            self._outbox.send_message(leader, FreshnessRequest(height, self._nonce, 0, peers))
+
+    def _handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
+        if request.level < self._router.top_level:
+            self._forwarder.handle_request(sender, request)
+        else:
+            self._proposer.handle_freshness_request(sender, request)
+
+    def _handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
+        self._forwarder.handle_blocked_proposer(message)
+        self.cell_leader.handle_blocked_proposer(sender, message)
 
     def _warm_up(self) -> None:
         """Take handshakes, phase 1 and the codec's tables off the next round's critical path."""

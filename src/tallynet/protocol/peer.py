@@ -78,6 +78,7 @@ from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.routing.router import forward_reply
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.histogram import Tally
@@ -133,6 +134,7 @@ class Peer:
         )
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(environment, detector, random, history)
+        self._forwarder = FreshnessForwarder(environment, detector, random, history)
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
@@ -415,9 +417,8 @@ class Peer:
             forward_reply(self._outbox, self._history.height, message.route, message.reply)
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
-        self._freshness.handle_freshness_reply(sender, reply)
-        if self._attempt is not None:
-            self._attempt.cell_leader.handle_freshness_reply(sender, reply)
+        self._freshness.handle_freshness_reply(reply)
+        self._forwarder.handle_reply(reply)
 
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
         self._membership.handle_join_request(sender, request)
@@ -490,6 +491,7 @@ class Peer:
             self._bases,
             self._meter.get_measured_uplink,
             self._repair,
+            self._forwarder,
         )
 
     def _truncate_tables(self) -> None:

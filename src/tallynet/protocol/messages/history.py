@@ -5,14 +5,12 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Struct
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import PeerIndex
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 DECISIONS_PER_PAGE = 128
-
-Nonces = dict[PeerIndex, Natural]  # by peer
 
 
 class EncodedLabels(Struct, frozen=True, array_like=True):
@@ -54,12 +52,15 @@ class LabelsReply(Message, tag=6):
 
 
 class FreshnessRequest(AttemptMessage, tag=10):
-    nonce: Natural
+    nonce: Natural  # of a new process, or of the requests that a forwarder has merged
+    level: Natural = 0  # of the receiver in the router's tree; 0 is a cell leader
+    peers: PeerSet = NO_PEERS  # at the bootstrap height: the processes behind the request
 
 
 class FreshnessReply(Message, tag=7):
-    """`undecided_height` was not chosen when the processes with these nonces started."""
+    """`undecided_height` was not chosen when `nonce` was first sent."""
 
     undecided_height: Natural
-    nonces: Nonces
-    is_renewing: bool = False
+    nonce: Natural
+    # The wiped peers that the fleet can do without at that height. Any other waits for the next.
+    tolerated: PeerSet = NO_PEERS

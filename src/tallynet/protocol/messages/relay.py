@@ -11,6 +11,8 @@ class RelayRequest(AttemptMessage, tag=28):
     unreachable: PeerSet
     tail_count: Natural = 0  # the number of `RelayChunk`s that continue the entry of an Accept
     entry_hash: bytes = b""
+    # Of a Prepare. The proposer repeats one ballot under higher numbers to get new answers.
+    poll_number: Natural = 0
 
 
 class RelayChunk(AttemptMessage, tag=32):
@@ -29,3 +31,4 @@ class RelayReply(AttemptMessage, tag=29):
     lacking_labels: PeerSet = NO_PEERS  # the responders that miss the labels of a final round
     chunk_count: Natural = 0
     taking_over: PeerSet = NO_PEERS  # the responders that still copy data from leaving peers
+    poll_number: Natural = 0

@@ -7,7 +7,6 @@ from msgspec import Meta
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
-from tallynet.protocol.messages.history import FreshnessReply, Nonces
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.uplinks import Uplinks
 
@@ -24,7 +23,6 @@ class CellReport(AttemptMessage, tag=23):
     is_waiting: bool  # for a voter that may be reachable, or for a vote that is being carried over
     is_blocked: bool  # too few holders are reachable to commit
     closed_set_checksum: Natural | None  # of the closed set, once there is one
-    nonces: Nonces
     uplinks: Uplinks
     skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although this cell sees one
     is_answer: bool = False  # to a `CloseRequest`; it does not ask its receiver to propose
@@ -52,7 +50,7 @@ class ClosedSetLost(AttemptMessage, tag=30):
 
 
 class ProposerBlocked(AttemptMessage, tag=33):
-    """The answer to a `CellReport` while the proposer's ballots find no quorum."""
+    """The answer to a report or a request while the proposer's ballots find no quorum."""
 
     proposer: PeerIndex
 
@@ -63,7 +61,7 @@ class CellUnreachable(AttemptMessage, tag=35):
     cell_index: Natural
 
 
-RoutedReply = CellReport | CloseRequest | FreshnessReply | ProposerBlocked | CellUnreachable
+RoutedReply = CellReport | CloseRequest | ProposerBlocked | CellUnreachable
 
 
 class ForwardedReply(Message, tag=36):

@@ -24,8 +24,11 @@ class Ballots:
     def create_ballot(self, promised: Ballot) -> Ballot:
         """Return a ballot above `promised`, and above each one that has preempted this process."""
         self._highest_counter = max(self._highest_counter, promised.counter) + 1
-        self.start_time = self._clock.now + self._timing.poll_interval_seconds
+        self.delay_poll()
         return Ballot(self._highest_counter, self._index, self._nonce)
+
+    def delay_poll(self) -> None:
+        self.start_time = self._clock.now + self._timing.poll_interval_seconds
 
     def delay_ballot(self) -> None:
         self.start_time = self._clock.now + self._random.uniform(0, self._backoff)

@@ -1,9 +1,9 @@
 """For which heights this process can vouch that its acceptor state is complete.
 
 A process cannot tell whether its disk is current, so it sends `FreshnessRequest` with its nonce.
-The proposer then starts a ballot at its height h. If a quorum promises and has accepted nothing, h
-was not chosen when the process started. No earlier process of this peer can then have taken part in
-a height above h, so this one is fresh for all of those. `FreshnessReply` reports that h.
+The proposer then polls the acceptors of its height h. If a quorum has accepted nothing, h was not
+chosen when the process started. No earlier process of this peer can then have taken part in a
+height above h, so this one is fresh for all of those. `FreshnessReply` reports that h.
 """
 
 import math
@@ -40,24 +40,21 @@ class Freshness:
         """Whether this peer has every decision that was chosen before its process started."""
         return self._get_height() >= self._ready_height
 
+    @property
+    def has_proof(self) -> bool:
+        return self._undecided_height < math.inf
+
     def get_acceptor_status(self, height: int) -> AcceptorStatus:
         if height > self._undecided_height:
             return AcceptorStatus.FRESH
         return AcceptorStatus.WIPED if height <= self._wiped_height else AcceptorStatus.RESTARTED
 
-    def handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
-        """Apply this process's entry. A cell leader gets those of its cell, and forwards them."""
-        height = reply.undecided_height
-        for peer, nonce in reply.nonces.items():
-            if peer != self._index:
-                entry = FreshnessReply(self._get_height(), height, {peer: nonce}, reply.is_renewing)
-                self._outbox.send_message(peer, entry)
-            elif nonce == self._nonce:
-                # An operator who replaces disks in turn takes `ready` as the signal for the next.
-                is_held = (
-                    reply.is_renewing and self.get_acceptor_status(height) is AcceptorStatus.WIPED
-                )
-                self._apply_proof(height, is_held)
+    def handle_freshness_reply(self, reply: FreshnessReply) -> None:
+        if reply.nonce == self._nonce:
+            # An operator who replaces disks in turn waits for `ready` before the next one.
+            is_wiped = self.get_acceptor_status(reply.undecided_height) is AcceptorStatus.WIPED
+            is_held = is_wiped and self._index not in reply.tolerated
+            self._apply_proof(reply.undecided_height, is_held)
 
     def handle_decisions(self, decisions: list[Decision]) -> None:
         """A decision that names this process was proposed, and so chosen, after its start."""

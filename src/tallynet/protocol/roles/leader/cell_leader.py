@@ -23,7 +23,6 @@ from tallynet.protocol.messages.dispersal import (
     Receipts,
     UploadRequest,
 )
-from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
@@ -77,7 +76,6 @@ class CellLeader:
         )
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
-        self._freshness_requests: dict[int, tuple[int, float]] = {}  # peer -> (nonce, expiry)
         self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
@@ -99,18 +97,6 @@ class CellLeader:
         """Run phase 1 before the first vote arrives."""
         if next(self._cell.iterate_leaders(self._epoch.height)) == self._index:
             self._log.check_timeouts()
-
-    def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
-        self._freshness_requests[sender] = (
-            request.nonce,
-            self._clock.now + self._timing.demand_lease_seconds,
-        )
-        self._take_role(is_voting=False)
-
-    def handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
-        for peer, nonce in reply.nonces.items():
-            if peer in self._freshness_requests and self._freshness_requests[peer][0] == nonce:
-                del self._freshness_requests[peer]
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if sender not in self._cell.voters:
@@ -170,13 +156,9 @@ class CellLeader:
                 self._outbox.send_message(voter, report)
 
     def check_timeouts(self) -> None:
-        now = self._clock.now
-        if not (self._is_voting or self._freshness_requests):
+        if not self._is_voting:
             return
         self._clock.schedule_tick()
-        self._freshness_requests = {
-            peer: request for peer, request in self._freshness_requests.items() if now < request[1]
-        }
         candidates = self._cell.iterate_leaders(self._epoch.height)
         was_leading, self._is_leading = self._is_leading, self._requests.should_lead(candidates)
         if not self._is_leading:
@@ -277,7 +259,6 @@ class CellLeader:
             is_waiting=is_waiting,
             is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
             closed_set_checksum=compute_closed_set_checksum(admissions) if is_closed else None,
-            nonces={peer: nonce for peer, (nonce, _) in self._freshness_requests.items()},
             uplinks=dict(self._uplinks),
         )
 

@@ -1,20 +1,21 @@
 """The proposer ends an attempt with one decision, and confirms the freshness of new processes.
 
-Its ballots have a second use as *polls*: a completed phase 1 proves that the height is undecided,
-and shows which peers are reachable.
+It *polls* the fleet with phase 1: a quorum that has accepted nothing proves that the height is
+undecided, and the answers show which peers are reachable. Until it proposes, it repeats one ballot.
+Acceptors have already promised that one, so such a poll writes nothing, and delays no decision.
 """
 
 import math
-from collections import defaultdict
 from random import Random
 
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Request
+from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.history import Decided, FreshnessReply, Nonces
+from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.reports import CellReport, ProposerBlocked, Route
@@ -31,6 +32,7 @@ from tallynet.protocol.records.decision import (
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
+from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
@@ -75,16 +77,19 @@ class Proposer:
         self._requests = RoleRequests(environment, detector)
         self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
         self._is_renewing = False
-        self._leader: Leader | None = None
+        self._tolerated = NO_PEERS  # the wiped peers, once a whole poll has found them few enough
+        self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
+        self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
+        self._poll_number = 0
+        self._leader: Leader | None = None  # it has completed phase 1
         self._ballots = Ballots(environment, random)
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
-        # Processes by (peer, nonce), each with the route to the cell leader that reported it.
-        self._unpolled: dict[tuple[int, int], Route] = {}
-        self._polled: dict[tuple[int, int], Route] = {}  # reported before the current ballot
-        self._confirmed: Nonces = {}
+        self._freshness_requests = FreshnessRequests(environment)
+        self._polled_number = 0  # of the last request that arrived before the current poll
+        self._confirmed = NO_PEERS  # at the bootstrap height: the peers that have a proof
         # Since when polls have found a quorum, of about this size, while there was cause to end
         # the attempt without a result.
         self._stable_time = math.inf
@@ -93,16 +98,11 @@ class Proposer:
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         first = next(self._epoch.layout.iterate_proposers(self._epoch.height))
-        if first == self._index and self._leader is None:
-            self._start_ballot()
+        if first == self._index and not (self._poll or self._leader):
+            self._start_poll()
 
     def handle_report(self, route: Route, report: CellReport) -> None:
         self.supervisor.handle_report(route, report)
-        known = {p: n for p, n in report.nonces.items() if self._confirmed.get(p) == n}
-        self._send_freshness_reply(route, known)
-        for process in report.nonces.items():
-            if process[0] not in known and process not in self._polled:
-                self._unpolled[process] = route
         if not report.is_answer:
             self._take_role()
             if self._is_blocked:
@@ -112,41 +112,45 @@ class Proposer:
         if report.is_voting and not report.is_waiting:
             self._clock.schedule_check(self._clock.now)
 
+    def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
+        self._freshness_requests.add_request(sender, request)
+        self._take_role()
+        self._clock.schedule_check(self._ballots.start_time)
+        if self._is_blocked:
+            self._outbox.send_message(sender, ProposerBlocked(self._epoch.height, self._index))
+
     def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
         self._changes.handle_request(sender, request)
         self._take_role()
 
     def check_timeouts(self) -> None:
-        is_bootstrapping = self._epoch.height == BOOTSTRAP_HEIGHT and bool(self._confirmed)
-        has_freshness_requests = self._unpolled or self._polled or self._is_renewing
-        if not (
-            self.supervisor.is_voting or has_freshness_requests or is_bootstrapping or self._changes
-        ):
+        self._freshness_requests.discard_expired()
+        has_freshness_work = self._freshness_requests or self._confirmed or self._is_renewing
+        if not (self.supervisor.is_voting or has_freshness_work or self._changes):
             return
         self._clock.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
         if not self._requests.should_lead(candidates):
-            # The cell leaders repeat their reports to the peer that does lead.
-            self._leader, self._unpolled, self._polled = None, {}, {}
+            self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
         leader = self._leader
-        if leader is not None and leader.is_prepared and not leader.entries:
+        if leader is not None and not leader.entries:
             if self._is_poll_complete and self._changes.removal_time <= self._request_time:
                 self._changes.answer_removals(self._describe_fleet(leader, leader.promised.members))
             self._propose_decision(leader)
-        if self._needs_ballot() and self._clock.check_deadline(self._ballots.start_time):
-            self._start_ballot()
+        if self._needs_poll() and self._clock.check_deadline(self._ballots.start_time):
+            self._start_poll()
 
     def _take_role(self) -> None:
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
         self._requests.add_request(candidates)
         self._clock.schedule_tick()
 
-    def _needs_ballot(self) -> bool:
-        if self._leader is None:
-            return True
-        is_due = bool(self._unpolled) or self._stable_time < math.inf
+    def _needs_poll(self) -> bool:
+        if self._poll is not None or self._leader is None:
+            return self._poll is None
+        is_due = bool(self._freshness_requests) or self._stable_time < math.inf
         is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
@@ -154,38 +158,48 @@ class Proposer:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         return self._is_poll_complete and not self._leader.entries and is_due
 
-    def _start_ballot(self) -> None:
+    def _start_poll(self) -> None:
         state = self._acceptor.state
-        ballot = self._ballots.create_ballot(state.promised)
-        self._leader = Leader(ballot, self._epoch.layout.fleet_rule, state.log)
-        self._polled, self._unpolled = self._polled | self._unpolled, {}
+        if self._ballot is None or self._ballot < state.promised:
+            self._ballot, self._leader = self._ballots.create_ballot(state.promised), None
+        self._ballots.delay_poll()
+        self._poll = Leader(self._ballot, self._epoch.layout.fleet_rule, state.log)
+        self._poll_number += 1
+        self._polled_number = self._freshness_requests.last_number
         self._is_poll_complete = False
-        self._broadcast_request(self._leader.prepare)
+        self._broadcast_request(self._poll.prepare, self._poll_number)
 
-    def _broadcast_request(self, request: Request) -> None:
+    def _broadcast_accept(self, leader: Leader) -> None:
+        self._ballot = self._poll = None  # a ballot has one proposal
+        self._broadcast_request(leader.build_accept(0), poll_number=0)
+
+    def _broadcast_request(self, request: Request, poll_number: int) -> None:
         self._request_time = self._clock.now
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
         suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
-        self._relay.start_broadcast(request, suspicions, self._handle_reply)
+        self._relay.start_broadcast(request, suspicions, self._handle_reply, poll_number)
 
     def _handle_reply(self, message: RelayReply) -> None:
-        leader = self._leader
+        leader = self._poll or self._leader
         if leader is None or message.reply.ballot != leader.ballot:
             return
-        if message.is_accept != bool(leader.entries):
+        expected = (True, 0) if leader.entries else (False, self._poll_number)
+        if (message.is_accept, message.poll_number) != expected:
             return
         if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
         was_prepared = leader.is_prepared
-        self._lacking_labels, self._taking_over = message.lacking_labels, message.taking_over
         leader.handle_reply(message.reply)
         leader.check_quorums(message.unreachable)
-        self._is_blocked &= not leader.is_prepared
+        if leader.is_prepared:
+            self._leader, self._poll, self._is_blocked = leader, None, False
+            self._lacking_labels, self._taking_over = message.lacking_labels, message.taking_over
         if leader.commit_length:
             self._announce_decision(leader.entries[0])
         elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
             self._outbox.count_mark(Mark.PROPOSER_PREEMPTED)
             self._ballots.handle_preemption(leader.higher_ballot)
+            self._ballot = None
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
             self._stable_time, self._is_blocked = math.inf, True
@@ -194,16 +208,23 @@ class Proposer:
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:
             self._outbox.count_mark(Mark.DECISION_ADOPTED)
-            self._broadcast_request(leader.build_accept(0))
+            self._broadcast_accept(leader)
         elif leader.is_prepared and not leader.entries:
-            self.supervisor.record_poll(has_quorum=True)
-            self._wiped |= leader.promised.wiped
-            self._is_poll_complete = message.is_complete
-            if message.is_complete and self._wiped:
-                spare_count = self._epoch.layout.fleet_rule.count_spare(leader.promised)
-                self._is_renewing = 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * spare_count
-            self._confirm_processes(leader.promised.members - self._wiped)
-            self._clock.schedule_check(self._clock.now)
+            self._handle_poll_quorum(leader.promised, message.is_complete)
+
+    def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
+        self.supervisor.record_poll(has_quorum=True)
+        self._wiped |= responders.wiped
+        self._is_poll_complete = is_complete
+        if is_complete and self._wiped:
+            spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
+            self._is_renewing = 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * spare_count
+            self._tolerated = NO_PEERS if self._is_renewing else self._wiped
+        height = self._epoch.height
+        self._confirmed |= self._freshness_requests.send_replies(
+            self._polled_number, height, height, self._tolerated
+        )
+        self._clock.schedule_check(self._clock.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
         """An Accept is costly to repeat, and can be chosen although some acceptors refuse it."""
@@ -211,24 +232,8 @@ class Proposer:
         return reply.is_accept and not reply.is_complete and is_recent
 
     def _abandon_ballot(self) -> None:
-        self._leader = None
+        self._leader = self._poll = None
         self._clock.schedule_tick()
-
-    def _confirm_processes(self, promised: PeerSet) -> None:
-        """A process is confirmed with its own promise, which tells whether it is wiped."""
-        nonces_by_route: dict[Route, Nonces] = defaultdict(dict)
-        for peer, nonce in list(self._polled):
-            if self._is_poll_complete or peer in promised:
-                route = self._polled.pop((peer, nonce))
-                nonces_by_route[route][peer] = self._confirmed[peer] = nonce
-        for route, nonces in nonces_by_route.items():
-            self._send_freshness_reply(route, nonces)
-
-    def _send_freshness_reply(self, route: Route, nonces: Nonces) -> None:
-        if nonces:
-            height = self._epoch.height
-            reply = FreshnessReply(height, height, nonces, self._is_renewing)
-            send_routed_reply(self._environment, route, reply)
 
     def _propose_decision(self, leader: Leader) -> None:
         epoch, labels = self._epoch, b""
@@ -267,7 +272,7 @@ class Proposer:
         uplinks = {} if is_urgent else self.supervisor.uplinks
         decision = plan_rebalance(self._settings, epoch, decision, uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
-        self._broadcast_request(leader.build_accept(0))
+        self._broadcast_accept(leader)
 
     def _select_changes(self, leader: Leader, reachable: PeerSet) -> Changes:
         return self._changes.select_changes(self._describe_fleet(leader, reachable))
@@ -277,9 +282,7 @@ class Proposer:
 
     def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
         # A process that is confirmed before this decision is fresh for round 1.
-        is_complete = (
-            reachable == self._epoch.registry.indices == PeerSet.from_indices(self._confirmed)
-        )
+        is_complete = reachable == self._epoch.registry.indices == self._confirmed
         if is_complete or self._is_stable(reachable, self._timing.bootstrap_timeout_seconds):
             return Bootstrap()
         return None

@@ -39,6 +39,7 @@ class _Broadcast:
     reply: Reply
     pending_nodes: set[int]  # the children that have not completed, and `node` for its owner
     retries: Retries
+    poll_number: int
     shared_suspicions: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
     lacking_labels: PeerSet = NO_PEERS
@@ -59,6 +60,11 @@ class _Broadcast:
     @property
     def is_accept(self) -> bool:
         return isinstance(self.chunks.head, Accept)
+
+    @property
+    def position(self) -> tuple[Ballot, bool, int]:
+        """A request replaces one with a lower position."""
+        return self.ballot, self.is_accept, self.poll_number
 
 
 class Relay:
@@ -85,10 +91,14 @@ class Relay:
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
 
     def start_broadcast(
-        self, request: Request, unreachable: PeerSet, handle_reply: Callable[[RelayReply], None]
+        self,
+        request: Request,
+        unreachable: PeerSet,
+        handle_reply: Callable[[RelayReply], None],
+        poll_number: int = 0,
     ) -> None:
         chunks = ChunkedRequest.split_request(request, self._settings.relay_chunk_bytes)
-        self._start_node(ROOT_NODE, chunks, unreachable, handle_reply)
+        self._start_node(ROOT_NODE, chunks, poll_number, unreachable, handle_reply)
 
     def list_downstream_peers(self) -> list[int]:
         """Return the peers that this one must tell when the decision is chosen."""
@@ -108,21 +118,31 @@ class Relay:
             self._outbox.send_message(sender, reply)
 
         is_accept, current = isinstance(request, Accept), self._broadcasts.get(node)
-        position = (request.ballot, is_accept)
-        if current is None or position > (current.ballot, current.is_accept):
+        position = (request.ballot, is_accept, message.poll_number)
+        if current is None or position > current.position:
             if current is not None and self._should_defer(current, sender):
                 self._outbox.count_mark(Mark.BALLOT_DEFERRED)
                 return  # another ballot would waste the transfer; the sender repeats its request
             chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
-            self._start_node(node, chunks, message.unreachable, send_reply)
-        elif position == (current.ballot, current.is_accept):
+            self._start_node(node, chunks, message.poll_number, message.unreachable, send_reply)
+        elif position == current.position:
             current.send_reply = send_reply
             current.expiry = self._clock.now + self._timing.demand_lease_seconds
             self._pass_on_replies(current)
             self._clock.schedule_tick()
         elif request.ballot < current.ballot:
             refusal = Reply(request.ballot, higher_ballot=current.ballot)
-            send_reply(RelayReply(self._height, node, is_accept, refusal, NO_PEERS, True))
+            send_reply(
+                RelayReply(
+                    self._height,
+                    node,
+                    is_accept,
+                    refusal,
+                    NO_PEERS,
+                    True,
+                    poll_number=message.poll_number,
+                )
+            )
 
     def handle_chunk(self, sender: int, chunk: RelayChunk) -> None:
         broadcast = self._broadcasts.get(chunk.node)
@@ -140,11 +160,8 @@ class Relay:
 
     def handle_reply(self, sender: int, message: RelayReply) -> None:
         broadcast = self._broadcasts.get(self._layout.get_parent_node(message.node))
-        if (
-            broadcast is not None
-            and message.reply.ballot == broadcast.ballot
-            and message.is_accept == broadcast.is_accept
-        ):
+        position = (message.reply.ballot, message.is_accept, message.poll_number)
+        if broadcast is not None and position == broadcast.position:
             broadcast.unreachable |= message.unreachable
             has_responders = message.reply.responders.members - broadcast.reply.responders.members
             if has_chunks := message.chunk_count > broadcast.chunk_counts.get(message.node, 0):
@@ -189,6 +206,7 @@ class Relay:
         self,
         node: int,
         chunks: ChunkedRequest,
+        poll_number: int,
         suspicions: PeerSet,
         send_reply: Callable[[RelayReply], None],
     ) -> None:
@@ -200,6 +218,7 @@ class Relay:
             Reply(chunks.head.ballot),
             pending_nodes,
             self._detector.create_retries(),
+            poll_number,
         )
         if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
             broadcast.chunks, broadcast.withheld_nodes = accepted_chunks, set(pending_nodes)
@@ -260,6 +279,7 @@ class Relay:
                     suspicions,
                     chunks.tail_count,
                     chunks.entry_hash,
+                    poll_number=broadcast.poll_number,
                 )
                 self._outbox.send_message(server, message)
                 self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
@@ -298,6 +318,7 @@ class Relay:
                 is_complete=not broadcast.pending_nodes,
                 lacking_labels=broadcast.lacking_labels,
                 taking_over=broadcast.taking_over,
+                poll_number=broadcast.poll_number,
                 chunk_count=len(broadcast.chunks.tail),
             )
         )

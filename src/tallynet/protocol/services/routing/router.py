@@ -61,31 +61,31 @@ class Router:
         self._height = epoch.height
         self._layout = epoch.layout
         self._radix = environment.identity.settings.merge_radix
-        self._top_level = 1
-        while self._radix**self._top_level < len(epoch.layout.cells):
-            self._top_level += 1
+        self.top_level = 1
+        while self._radix**self.top_level < len(epoch.layout.cells):
+            self.top_level += 1
         self._deliveries: dict[Hashable, _Delivery] = {}  # the last of each kind and origin
 
     def is_complete(self, route: Route) -> bool:
         """Return whether a message that has passed `route` is at the other end of the tree."""
-        return len(route) >= self._top_level
+        return len(route) >= self.top_level
 
     def is_usual_route(self, route: Route, cell_index: int) -> bool:
         """Return whether each peer of `route` after the first is its level's first candidate."""
-        levels = reversed(range(self._top_level - 1))
+        levels = reversed(range(self.top_level - 1))
         return route[1:] == tuple(next(self.iterate_candidates(n, cell_index)) for n in levels)
 
     def iterate_candidates(self, level: int, cell_index: int) -> Iterator[int]:
         if level == 0:
             return self._layout.cells[cell_index].iterate_leaders(self._height)
-        if level == self._top_level:
+        if level == self.top_level:
             return self._layout.iterate_proposers(self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))
 
     def select_recipient(self, message: CellReport | CloseRequest) -> int | None:
         detector, hop_count = self._detector, len(message.route) + 1
         if isinstance(message, CloseRequest):
-            level = self._top_level - hop_count
+            level = self.top_level - hop_count
             return detector.select_peer(self.iterate_candidates(level, message.cell_index))
         candidates = self.iterate_candidates(hop_count, message.cell_index)
         return detector.select_peer(peer for peer in candidates if peer not in message.skipped)
