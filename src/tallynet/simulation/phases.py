@@ -4,6 +4,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.faults import FaultInjector
+from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.traffic import Traffic
@@ -30,7 +31,9 @@ class Phases:
         simulation = self._simulation
         for node in simulation.nodes.values():
             simulation.scheduler.call_later(self._random.random(), node.start_process)
-        if self._scenario.is_fault_free:
+        if self._scenario.is_maintenance:
+            Maintenance(simulation).run_scenario()
+        elif self._scenario.is_fault_free:
             self._run_without_faults()
             self._run_recovery_phase()
         elif self._scenario.disk_model is DiskModel.UNLIMITED_WIPES:

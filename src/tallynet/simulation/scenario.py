@@ -108,6 +108,7 @@ class Scenario:
     max_fault_seconds: float = 20.0
     trigger_probability: float = 0.0  # that a fault waits for a certain message or write
     disk_model: DiskModel = DiskModel.BOUNDED
+    is_maintenance: bool = False  # an operator replaces disks and peers, in place of any fault
 
     @property
     def is_fault_free(self) -> bool:
@@ -146,6 +147,8 @@ def generate_scenario(seed: int) -> Scenario:
         is_encoded=random.random() < 0.5,
         round_count=random.randint(2, 6 if peer_count <= 30 else 3),
     )
+    if seed % 20 == 14 and 3 <= peer_count <= 30:
+        return _convert_to_maintenance(scenario)
     if random.random() < 0.06:  # no faults, and a straggler timeout that no latency reaches
         settings = structs.replace(scenario.genesis.settings, straggler_timeout_seconds=30.0)
         return replace(scenario, genesis=structs.replace(scenario.genesis, settings=settings))
@@ -173,6 +176,22 @@ def generate_scenario(seed: int) -> Scenario:
     if random.random() < 0.15:
         return replace(scenario, chunk_seconds=random.choice([0.5, 2.0]))
     return scenario
+
+
+def _convert_to_maintenance(scenario: Scenario) -> Scenario:
+    """A cell and the fleet must be able to do without one offline and one wiped peer."""
+    settings = scenario.genesis.settings
+    settings = structs.replace(
+        settings,
+        quorum_percent=60,
+        cohort_minimum_percent=0,
+        holders_per_cell=max(7, settings.holders_per_cell),
+    )
+    members = [
+        structs.replace(member, accepts_inbound=member.accepts_inbound or member.index < 5)
+        for member in scenario.genesis.members
+    ]
+    return replace(scenario, genesis=build_genesis(settings, members), is_maintenance=True)
 
 
 def _generate_settings(random: Random, peer_count: int) -> Settings:

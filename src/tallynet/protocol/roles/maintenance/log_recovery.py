@@ -6,17 +6,17 @@ highest promise as an `Accept` and a `Prepare`. Their leaders have sent both, so
 protocol they are delayed requests.
 """
 
-from collections.abc import Callable
-
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Request
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, CellState, check_entries
+from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 
 
@@ -32,24 +32,27 @@ class LogRecovery:
         environment: Environment,
         detector: FailureDetector,
         disk: Disk,
+        current_height: int,
         height: int,
         cell: Cell,
-        apply_request: Callable[[Request], None],
     ) -> None:
+        """`height` is `current_height`, or an aborted attempt of its round."""
+        self._index = environment.identity.index
         self._outbox = environment.outbox
         self._nonce = environment.identity.nonce
         self._detector = detector
         self._disk = disk
         self._height = height
         self._cell = cell
-        self._apply_request = apply_request
+        self._current_height = current_height
+        self._is_aborted = height < current_height
         self._retries = detector.create_retries()
-        self._responders = {environment.identity.index}
+        self._responders = {self._index}
         self._newest_version = self._read_state().log.version
         self._highest_promise = NO_BALLOT
         self._admissions: Admissions | None = None
 
-    def fetch_admissions(self, current_height: int) -> Admissions | None:
+    def fetch_admissions(self) -> Admissions | None:
         """Return the admissions of the recovered log, or continue to recover it and return None."""
         if self._admissions is not None:
             return self._admissions
@@ -57,13 +60,15 @@ class LogRecovery:
         pending = [h for h in holders if h not in self._responders and self._detector.watch_peer(h)]
         for holder in pending:
             if self._retries.should_transmit(holder, holder):
-                request = CellLogRequest(current_height, self._height, self._nonce, log.version)
+                request = CellLogRequest(
+                    self._current_height, self._height, self._nonce, log.version
+                )
                 self._outbox.send_message(holder, request)
-        # A decision ends the need for a majority: its height may have been aborted for lack of one.
-        has_majority = 2 * len(self._responders) > len(holders) or self._height < current_height
+        # An attempt may have been aborted for lack of that majority.
+        has_majority = 2 * len(self._responders) > len(holders) or self._is_aborted
         if has_majority and not pending and log.version >= self._newest_version:
             self._admissions = CellState(log.entries).admissions
-            if self._highest_promise > self._read_state().promised:
+            if self._highest_promise > self._read_state().promised and not self._is_aborted:
                 self._apply_request(Prepare(self._highest_promise, log.version))
         return self._admissions
 
@@ -81,7 +86,14 @@ class LogRecovery:
             check_entries(log.entries, self._cell.voters)
             self._newest_version = log.version
             self._outbox.count_mark(Mark.CELL_LOG_RECOVERED)
-            self._apply_request(Accept(log.ballot, 0, log.entries))
+            if self._is_aborted:  # its log only names the votes to carry over; no promise matters
+                key = Key(Table.ACCEPTOR, self._height, CELL_LOG)
+                self._disk.write_row(key, encode_value(AcceptorState(log.ballot, log)))
+            else:
+                self._apply_request(Accept(log.ballot, 0, log.entries))
+
+    def _apply_request(self, request: Request) -> None:
+        self._outbox.send_message(self._index, CellRequest(self._height, request))
 
     def _read_state(self) -> AcceptorState:
         return read_acceptor_state(self._disk, self._height, CELL_LOG)

@@ -7,19 +7,16 @@ outbound-only peer has no share.
 """
 
 from dataclasses import dataclass, field
-from functools import partial
 
-from tallynet.consensus.messages import Request
 from tallynet.consensus.peer_set import NO_PEERS
-from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
+from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.records.cell_log import VoteId
-from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
@@ -62,13 +59,11 @@ class Repair:
         self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._index = environment.identity.index
         self._has_share = environment.identity.certificate.accepts_inbound
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
         self._history = history
-        self._freshness = freshness
         self._labels = labels
         self._height_states = height_states
         self._queue = RepairQueue(environment, history, freshness)
@@ -142,20 +137,11 @@ class Repair:
         epoch = history.epoch if height == history.height else history.build_epoch(height)
         job = _Job(height, self._queue.list_assignments(epoch), recovery=None)
         if job.assignments and epoch.round_number > history.last_final_round:
-            cell, apply_request = job.assignments[0][0], partial(self._apply_log_request, epoch)
+            cell = job.assignments[0][0]
             job.recovery = LogRecovery(
-                self._environment, self._detector, self._disk, height, cell, apply_request
+                self._environment, self._detector, self._disk, history.height, height, cell
             )
         return job
-
-    def _apply_log_request(self, epoch: Epoch, request: Request) -> None:
-        if epoch.height == self._history.height:  # the holder has this acceptor in memory
-            self._outbox.send_message(self._index, CellRequest(epoch.height, request))
-        else:
-            acceptor = DurableAcceptor(
-                self._environment, self._disk, epoch, self._freshness, CELL_LOG
-            )
-            acceptor.handle_request(request, lambda _: None)
 
     def _advance_job(self, job: _Job) -> None:
         budget, missing = self._fragment_budget, self._list_missing_fragments(job)
@@ -183,7 +169,7 @@ class Repair:
             if job.recovery is None:
                 votes = store.fetch_closed_set(cell)
             else:
-                votes = job.recovery.fetch_admissions(self._history.height)
+                votes = job.recovery.fetch_admissions()
             if votes is None:
                 return None
             keys = ((*vote, fragment_index) for vote in votes.items())
