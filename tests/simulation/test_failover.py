@@ -49,7 +49,7 @@ def test_idle_peers_only_compare_heights(stopped_count):
     simulation = start_network(20, holders_per_cell=10)
     run_round(simulation, range(20))
     read_tally(simulation, 0, 1)
-    simulation.stop_peers(range(20 - stopped_count, 20))
+    simulation.stop_peers(simulation.chain.epoch.layout.ranked[20 - stopped_count :])  # leaves
     simulation.scheduler.advance_time(120)
 
     counts = count_sent_messages(simulation)
