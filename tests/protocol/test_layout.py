@@ -7,7 +7,7 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.protocol.placement.delegation import assign_delegates
+from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import Placement
 from tallynet.protocol.placement.task_graph import Task, TaskGraph, TaskKind
@@ -28,6 +28,10 @@ def build_layout(registry, absent=(), absent_at_rebalance=(), settings=DEFAULT_S
         settings, registry, registry.indices - PeerSet.from_indices(absent_at_rebalance)
     )
     return Layout(settings, placement, registry.indices - PeerSet.from_indices(absent))
+
+
+def is_relay(layout, peer):
+    return bool(layout.get_child_nodes(layout.get_node(peer)))
 
 
 def list_connections(layout):
@@ -121,8 +125,11 @@ def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
     ]
     assert len(leaders) == len(layout.cells) + 1
     assert {registry.members[peer].uplink_kbps for peer in leaders} == {5_000}
-    assert leaders.isdisjoint(mergers) and not any(map(layout.is_relay, leaders))
-    assert {sum(map(layout.is_relay, cell.voters)) for cell in layout.cells} == {20, 21}
+    assert leaders.isdisjoint(mergers) and not any(is_relay(layout, peer) for peer in leaders)
+    assert {sum(is_relay(layout, peer) for peer in cell.voters) for cell in layout.cells} == {
+        20,
+        21,
+    }
 
 
 @pytest.mark.parametrize("height", [2, 16, 100])
@@ -138,14 +145,55 @@ def test_first_backup_leader_is_fast_and_the_next_ones_are_not_thin(height):
 def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     registry = build_registry(1_000)
     layout = build_layout(registry)
-    candidates = [list(islice(layout.iterate_node_candidates(node), 1, 9)) for node in range(166)]
+    candidates = [list(islice(layout.iterate_node_candidates(node), 2, 10)) for node in range(166)]
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
-    assert not any(layout.is_relay(peers[0]) for peers in candidates)
+    assert not any(is_relay(layout, peers[0]) for peers in candidates)
     assert next(layout.iterate_proposers(2)) not in substitutes
     assert [max(Counter(peers).values()) for peers in zip(*candidates, strict=True)] == [2] + [
         1
     ] * 7
+
+
+@pytest.mark.parametrize("peer_count", [1, 2, 7, 8, 45, 300, 1_000])
+def test_standby_parent_is_connected_to_the_children_and_shares_no_ancestor(peer_count):
+    layout = build_layout(build_registry(peer_count))
+
+    def find_top_node(node):
+        parent = layout.get_parent_node(node)
+        return node if parent < 0 else find_top_node(parent)
+
+    for node in range(6, peer_count):
+        parent = layout.get_parent_node(node)
+        standby = layout.get_standby_node(parent)
+        assert node in layout.list_standby_children(standby)
+        if peer_count == 1_000:
+            assert (
+                list(islice(layout.iterate_node_candidates(parent), 2))[1] == layout.ranked[standby]
+            )
+            assert find_top_node(standby) != find_top_node(parent)
+
+
+def test_fanout_grows_until_every_relay_is_fast():
+    members = [
+        Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i % 50 < 20) for i in range(1_000)
+    ]
+    layout = build_layout(Registry(tuple(members)))
+    assert {member.uplink_kbps for member in members if is_relay(layout, member.index)} == {5_000}
+
+
+@pytest.mark.parametrize("absent_count", [0, 10, 45])
+def test_each_slice_has_two_holders_and_none_substitutes_twice(absent_count):
+    cell = build_layout(build_registry(1_000)).cells[0]
+    absent = PeerSet.from_indices(Random(0).sample(cell.holders, absent_count))
+    for index in range(cell.slice_count):
+        assert sorted(cell.iterate_fragment_holders(index)) == sorted(cell.holders)
+        assert len(set(cell.list_slice_holders(index, absent)) - set(absent)) == 2
+    assigned = cell.assign_fragments(absent)
+    assert sorted(assigned) == list(range(len(cell.holders)))
+    assert max(Counter(assigned.values()).values()) <= 2 and set(absent).isdisjoint(
+        assigned.values()
+    )
 
 
 def test_cell_without_replacements_shrinks_to_its_minimum():
@@ -195,10 +243,10 @@ def test_delegates_are_fast_and_evenly_loaded():
     registry = build_registry(1_000)
     layout = build_layout(registry)
     cell = layout.cells[0]
-    delegates = assign_delegates(layout, cell, height=2)
+    delegates = get_delegates(layout, cell, height=2)
     assert {registry.members[voter].uplink_kbps for voter in delegates} == {256, 1_000}
     assert {registry.members[peer].uplink_kbps for peer in delegates.values()} == {5_000}
-    loads = [count + layout.is_relay(peer) for peer, count in Counter(delegates.values()).items()]
+    loads = [count + is_relay(layout, peer) for peer, count in Counter(delegates.values()).items()]
     assert max(loads) - min(loads) <= 1
     assert next(cell.iterate_leaders(2)) not in delegates.values()
 
@@ -208,7 +256,7 @@ def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)
     )
     layout = build_layout(Registry(members))
-    loads = Counter(assign_delegates(layout, layout.cells[0], height=2).values())
+    loads = Counter(get_delegates(layout, layout.cells[0], height=2).values())
     assert loads[0] <= 2 * max(count for peer, count in loads.items() if peer != 0)
 
 

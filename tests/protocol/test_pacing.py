@@ -20,7 +20,13 @@ def disperse_vote(uplink_kbps, slice_bytes):
     settings, cell = parts.settings, parts.history.epoch.layout.cells[0]
     codec = VectorCodec(settings.probe_count, settings.class_count, None)
     disperser = Disperser(
-        parts.environment, parts.detector, parts.history.epoch, cell, codec, UploadBases(settings)
+        parts.environment,
+        parts.detector,
+        parts.history.epoch,
+        cell,
+        codec,
+        UploadBases(settings),
+        lambda *_: None,
     )
     disperser.disperse_vote(0, bytes(8), [bytes(slice_bytes)] * cell.slice_count)
     times, idle_time = [], 0.0

@@ -16,7 +16,7 @@ from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.protocol.roles.holder.holder import Holder
+from tallynet.protocol.roles.holder.receipt_reporter import ReceiptReporter
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.proposer.proposer import Proposer
@@ -76,9 +76,9 @@ SEEDED_BUGS = {
         {"durability"},
         [
             Patch(
-                Holder._report_fragments,
-                "call_after_sync(lambda: self._outbox.send_message(ballot.peer, receipts))",
-                "request_sync(); self._outbox.send_message(ballot.peer, receipts)",
+                ReceiptReporter._send_receipts,
+                "self._disk.call_after_sync(",
+                "self._disk.request_sync(); (lambda send: send())(",
             )
         ],
     ),

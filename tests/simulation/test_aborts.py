@@ -198,7 +198,7 @@ def test_vote_that_the_quorum_needs_is_carried_over_once_its_holders_return():
     members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
     cell = simulation.chain.epoch.layout.cells[0]
-    offline_voter, absent_holders = cell.other_voters[0], cell.holders[:6]
+    offline_voter, absent_holders = cell.other_voters[0], cell.holders[:7]
     admit_votes(simulation, [offline_voter])
     simulation.stop_peers([offline_voter, *absent_holders])
     submit_votes(simulation, list_running_peers(simulation)[:11])  # the quorum is 12

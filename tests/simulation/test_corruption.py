@@ -28,17 +28,21 @@ PEERS = range(8)
 VOTE = [3] * PROBE_COUNT
 
 
-def rewrite_rows(simulation, peer, table, height, row_type, alter):
-    """Change rows on the disk of `peer` as if their checksums had been computed afterwards."""
+def rewrite_rows(simulation, peer, *arguments):
+    """Alter the rows while `peer` is stopped, so that it has no copy of them in memory."""
     simulation.stop_peers([peer])
-    storage = simulation.nodes[peer].storage
+    alter_rows(simulation.nodes[peer].storage, *arguments)
+    start_peers(simulation, [peer])
+
+
+def alter_rows(storage, table, height, row_type, alter):
+    """Change rows as if their checksums had been computed afterwards."""
     rows = {
         Key(table, height, name): encode_value(alter(decode_value(row, row_type)))
         for name, row in storage.read_rows(table, height).items()
     }
     assert rows
     storage.apply_batch(WriteBatch(rows, {}))
-    start_peers(simulation, [peer])
 
 
 @pytest.mark.parametrize("is_voter_running", [True, False])
@@ -109,7 +113,9 @@ def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
     def clear_slices(fragments):  # a packed slice of zeros is valid, and abstains on each probe
         return [item._replace(data=bytes(len(item.data))) for item in fragments]
 
-    rewrite_rows(simulation, cell.holders[0], Table.FRAGMENT, 2, list[Fragment], clear_slices)
+    # After a restart the holder would be suspected, and a substitute would serve the right rows.
+    storage = simulation.nodes[cell.holders[0]].storage
+    alter_rows(storage, Table.FRAGMENT, 2, list[Fragment], clear_slices)
     client.read_tally(1, probes)
     simulation.scheduler.advance_time(30)
 

@@ -1,17 +1,42 @@
 """Peers that cannot reach some of the others: broken routes, and outbound-only voters."""
 
+from random import Random
+
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.cell_log import CellClosed
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    count_sent_messages,
+    get_status,
+    list_abort_reasons,
     run_round,
     start_network,
     start_peers,
     submit_votes,
 )
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_peers_that_reach_a_fifth_of_the_others_cause_no_abort(seed):
+    simulation, random = start_network(40, FIXED_RATES, seed=seed), Random(seed)
+    status = get_status(simulation, 0)
+    peers = [peer for peer in range(40) if peer not in (status.proposer, status.cell_leader)]
+    random.shuffle(peers)
+    for peer in peers[:12]:
+        blocked = PeerSet.from_indices(random.sample(peers[12:], 4 * len(peers[12:]) // 5))
+        simulation.network.cuts.append(Cut(PeerSet.from_indices([peer]), blocked))
+    message_counts = count_sent_messages(simulation)
+    submit_votes(simulation, range(40))
+    simulation.wait_until(lambda: message_counts[CellClosed], TIMEOUT_SECONDS, "the Close")
+
+    assert set(peers[12:]) <= simulation.wait_for_round(1, 30).counted.keys()
+    assert list_abort_reasons(simulation) == []
 
 
 @pytest.mark.parametrize("fault", ["restart", "silent loss", "silent loss of the standby too"])

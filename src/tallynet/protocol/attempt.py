@@ -22,9 +22,11 @@ from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     CarryReply,
     CarryRequest,
+    CellView,
     DeltaUpload,
     DispersalRequest,
     LeadRequest,
+    ReceiptRequest,
     Receipts,
     StoreFragments,
     Upload,
@@ -43,7 +45,7 @@ from tallynet.protocol.messages.reports import (
     ProposerBlocked,
     VoteLost,
 )
-from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.layout import ROOT_NODE, Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
@@ -107,7 +109,15 @@ class Attempt:
             environment, detector, epoch, self.fleet_acceptor, labels, lambda: repair.is_taking_over
         )
         bases.remove_old_bases(epoch.height)
-        self._disperser = Disperser(environment, detector, epoch, cell, height_state.codec, bases)
+        self._disperser = Disperser(
+            environment,
+            detector,
+            epoch,
+            cell,
+            height_state.codec,
+            bases,
+            height_state.reconstruction.add_vote,
+        )
         self._uploader = Uploader(environment, detector, epoch, cell, self._disperser, bases)
         self.voter = Voter(
             environment,
@@ -120,16 +130,21 @@ class Attempt:
             freshness,
             get_measured_uplink,
         )
-        self.holder = Holder(
-            environment, disk, cell, store, cell_acceptor, height_state.runner.prepare_counting
-        )
+        self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
         self._contacts = LeaderContacts(environment, detector, height, cell)
         self._migration = VoteMigration(
             environment, detector, disk, epoch, cell, height_states, self._disperser
         )
         self._router = router = Router(environment, detector, epoch)
         self.cell_leader = CellLeader(
-            environment, detector, random, cell, store, cell_acceptor, router
+            environment,
+            detector,
+            random,
+            cell,
+            store,
+            cell_acceptor,
+            router,
+            self.relay.has_proposal,
         )
         self._proposer = Proposer(
             environment, detector, random, height_state, self.fleet_acceptor, self.relay, router
@@ -142,7 +157,9 @@ class Attempt:
             Upload: self._disperser.handle_upload,
             UploadRequest: self._handle_upload_request,
             DeltaUpload: self._disperser.handle_delta_upload,
-            StoreFragments: self.holder.handle_fragments,
+            StoreFragments: self._handle_fragments,
+            ReceiptRequest: self.holder.handle_receipt_request,
+            CellView: self._handle_view,
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: self._handle_dispersal_request,
             LeadRequest: self.cell_leader.handle_lead_request,
@@ -176,7 +193,7 @@ class Attempt:
     def is_link_busy(self) -> bool:
         """Whether this peer may be sending votes, partial tallies or labels."""
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
-        return is_tallying or self.voter.is_waiting or not self._disperser.has_been_idle(0)
+        return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
     def check_timeouts(self) -> None:
         if self.is_ready:
@@ -230,7 +247,7 @@ class Attempt:
         leader = next(self.cell.iterate_leaders(epoch.height))
         if index not in epoch.layout.reachable:  # otherwise the cell does not wait for its vote
             self._detector.send_ping(leader)
-        peers = [leader, self._disperser.delegates.get(index, index)]
+        peers = [leader, *self._uploader.list_first_delegates()]
         if leader == index:
             peers.append(next(self._router.iterate_candidates(1, self.cell.index)))
         if peers[1] == index:  # it disperses; of two peers that do, the lower index connects
@@ -241,9 +258,26 @@ class Attempt:
                 or holder in self._disperser.delegates
                 or index not in self.cell.rule.members
             ]
+        node = epoch.layout.get_node(index)
+        assert node is not None
+        if (parent := epoch.layout.get_parent_node(node)) != ROOT_NODE:
+            peers.append(epoch.layout.ranked[epoch.layout.get_standby_node(parent)])
         peers += epoch.graph.list_consuming_peers(index, epoch.height)
         for peer in dict.fromkeys(peers):
             self._outbox.open_connection(peer)
+
+    def _handle_fragments(self, sender: int, message: StoreFragments) -> None:
+        self._disperser.record_voting()
+        self.holder.handle_fragments(sender, message)
+
+    def _handle_view(self, sender: int, view: CellView) -> None:
+        absent = view.absent & self.cell.voters
+        self._detector.adopt_suspicions(absent)
+        self.voter.set_absent_peers(absent)
+        self._disperser.set_absent_peers(absent)
+        if self._index in self.cell.rule.members:
+            self.holder.set_absent_peers(absent)
+        self._clock.schedule_check(self._clock.now)
 
     def _handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
         if request.voter == self._index:

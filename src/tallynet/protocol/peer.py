@@ -135,6 +135,7 @@ class Peer:
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(environment, detector, random, history)
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
+        self._chosen_hash: bytes | None = None  # of this height, while the proposal is missing
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
@@ -165,6 +166,7 @@ class Peer:
         if type(message) is not Ping:
             self._detector.record_message(sender)
         self._dispatch_message(sender, message)
+        self._apply_chosen_proposal()
         if message.height > self._history.height:
             # The next decision is normally on its way down the relay tree.
             is_expected = self.is_ready and message.height == self._history.height + 1
@@ -194,7 +196,9 @@ class Peer:
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting
         self._heartbeats.check_timeouts()
         is_waiting = is_voting or not self.is_ready or self._heartbeats.is_degraded
-        self._catch_up.check_timeouts(is_waiting)
+        if self._attempt is not None:
+            self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
+        self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
         self._labels.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
@@ -384,7 +388,7 @@ class Peer:
         if (handler := self._handlers.get(type(message))) is not None:
             handler(sender, message)
         elif type(message) is Pong:
-            pass
+            self._detector.end_round_trip(sender)
         elif message.height > self._history.height:
             if message.height == self._history.height + 1:
                 self._early.append((sender, message))
@@ -427,7 +431,17 @@ class Peer:
     def _handle_decided(self, sender: int, message: Decided) -> None:
         if self._attempt is None or message.height != self._history.height + 1:
             return
-        if (found := self._attempt.fleet_acceptor.find_proposal(message.decision_hash)) is not None:
+        self._chosen_hash = message.decision_hash
+        self._apply_chosen_proposal()
+
+    def _get_proposal_hash(self) -> bytes:
+        return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()
+
+    def _apply_chosen_proposal(self) -> None:
+        """A `Decided` from the standby parent can overtake the proposal."""
+        if self._attempt is None or self._chosen_hash is None:
+            return
+        if (found := self._attempt.fleet_acceptor.find_proposal(self._chosen_hash)) is not None:
             proposal, labels = found
             if labels is not None:
                 encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
@@ -437,7 +451,7 @@ class Peer:
     # Heights
 
     def _apply_decisions(self, decisions: list[Decision]) -> None:
-        history, ended = self._history, self._attempt
+        history, ended, self._chosen_hash = self._history, self._attempt, None
         if ended is not None:
             decided = Decided(self._history.height + 1, decisions[0].compute_hash())
             for peer in ended.relay.list_downstream_peers():

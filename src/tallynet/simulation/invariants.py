@@ -1,5 +1,7 @@
 """Checks the design's invariants against every message and write, as they happen."""
 
+import itertools
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -12,7 +14,12 @@ from tallynet.protocol.messages.dispersal import Admission, Receipts
 from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import ClosedSetReply
-from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    VoteId,
+    combine_vote_ids,
+    compute_closed_set_checksum,
+)
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, FLEET_LOG
@@ -142,9 +149,20 @@ class InvariantChecker:
 
     def _check_receipts(self, process: Process, message: Receipts) -> None:
         fragments = self._ledger.heights[message.height].fragments
-        for voter, vote_id, index in message.receipts:
-            if (process.index, index) not in fragments[voter, vote_id]:
-                detail = f"peer {process.index} has not fsynced fragment {index} of peer {voter}"
+        vote_ids = defaultdict(list)
+        for voter, vote_id in fragments:
+            vote_ids[voter].append(vote_id)
+        for index, voters, checksum in message.receipts:
+            synced_ids = [
+                [
+                    item
+                    for item in vote_ids[voter]
+                    if (process.index, index) in fragments[voter, item]
+                ]
+                for voter in voters
+            ]
+            if checksum not in map(combine_vote_ids, itertools.product(*synced_ids)):
+                detail = f"peer {process.index} has not fsynced fragment {index} of peers {voters}"
                 raise ViolationError("durability", detail)
 
     def _check_cell_report(self, process: Process, report: CellReport) -> None:

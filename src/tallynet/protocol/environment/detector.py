@@ -3,6 +3,10 @@
 A component *watches* the peers that it is waiting for, by asking about them on every tick. Only
 watched peers are pinged, and only after they have been silent. A suspicion changes who is asked,
 and never a result.
+
+A component that has a standby for a peer *probes* it instead. A probed peer is *overdue* after a
+few measured round trips, long before it is suspected. That moves work to the standby, and nothing
+else: no cell closes without an overdue voter. See journal/hedges.md.
 """
 
 import itertools
@@ -15,12 +19,19 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.round_trips import RoundTrips
 from tallynet.protocol.messages.links import Ping, Pong
 
 # Candidates that are pinged in parallel behind a silent one, so that timeouts do not add up.
 LOOKAHEAD_COUNT = 3
 # Failures arrive in bursts; one check handles all that arrive within this many seconds.
 REACTION_DELAY_SECONDS = 0.02
+# The budget for hedges: this many peers may be overdue, and one more for each so many watched ones.
+# More silence than that means an overload or a partition, which redundant work would make worse.
+MIN_HEDGE_COUNT = 2
+WATCHES_PER_HEDGE = 8
+# Probes slow down as a wait goes on: their interval is this share of its length.
+PROBE_BACKOFF_SHARE = 0.25
 
 
 @dataclass(slots=True)
@@ -29,6 +40,8 @@ class _Watch:
     ping_time: float
     suspicion_time: float = math.inf  # finite while a ping is unanswered
     ping_count: int = 0
+    first_ping_time: float = math.inf  # of the unanswered ones
+    resume_time: float = -math.inf  # a ping before it would wait behind this peer's own data
 
 
 class FailureDetector:
@@ -40,12 +53,20 @@ class FailureDetector:
         self._get_height = get_height
         self.suspected = NO_PEERS
         self._watches: dict[int, _Watch] = {}
+        self._overdue: set[int] = set()  # watched, and not suspected yet
+        self._round_trips = RoundTrips(self._timing)
+        self._ping_times: dict[int, float] = {}  # of the pings whose replies are samples
         self._heard_times: dict[int, float] = {}
         self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
         self._failure_times: dict[int, float] = {}  # when a failure last confirmed a suspicion
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
+
+    @property
+    def hedge_timeout_seconds(self) -> float:
+        """How long a reply can take without being a reason to turn to a standby."""
+        return self._round_trips.hedge_timeout_seconds
 
     def create_retries(self) -> Retries:
         return Retries(self._clock, self._timing, self.get_session)
@@ -81,25 +102,50 @@ class FailureDetector:
                 self._ping_watched_peer(peer, watch)
         return not is_suspected
 
-    def select_peer(self, candidates: Iterable[int]) -> int | None:
-        """Return the first reachable candidate, and watch it and those before it."""
+    def probe_peer(self, peer: int, wait_start: float) -> bool:
+        """Watch `peer`, which is awaited since `wait_start`. Return False if it is overdue."""
+        if not self.watch_peer(peer) or peer in self._overdue:
+            return False
+        if peer == self._index:
+            return True
+        watch, timeout = self._watches[peer], self.hedge_timeout_seconds
+        if not watch.ping_count:
+            interval = max(timeout / 2, PROBE_BACKOFF_SHARE * (self._clock.now - wait_start))
+            ping_time = max(self._heard_times.get(peer, -math.inf) + interval, watch.resume_time)
+            if not self._clock.check_deadline(ping_time):
+                return True
+            self._ping_watched_peer(peer, watch)
+        has_budget = len(self._overdue) < MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE
+        if not (self._clock.check_deadline(watch.first_ping_time + timeout) and has_budget):
+            return True
+        self._overdue.add(peer)
+        self._outbox.count_mark(Mark.PEER_OVERDUE)
+        return False
+
+    def select_peer(self, candidates: Iterable[int], wait_start: float | None = None) -> int | None:
+        """Return the first reachable candidate, and watch it and those before it.
+
+        With `wait_start`, probe them, and skip the overdue ones too.
+        """
         iterator = iter(candidates)
         for skipped_count, peer in enumerate(iterator):
-            if self.watch_peer(peer):
-                if self._is_overdue(peer):
+            if self.watch_peer(peer) if wait_start is None else self.probe_peer(peer, wait_start):
+                if self._is_nearly_suspected(peer):
                     for backup in itertools.islice(iterator, LOOKAHEAD_COUNT + skipped_count):
                         self._ping_peer(backup, self._timing.ping_timeout_seconds)
                 return peer
         return None
 
-    def select_substitute(self, candidates: Iterable[int], current: int | None) -> int | None:
+    def select_substitute(
+        self, candidates: Iterable[int], current: int | None, wait_start: float | None = None
+    ) -> int | None:
         """Like `select_peer`, but leave `current` only for the first candidate or if it fails.
 
         Peers return one by one after a partition, and each new substitute starts its work afresh.
         """
         iterator = iter(candidates)
         preferred = [*itertools.islice(iterator, 1), *([] if current is None else [current])]
-        return self.select_peer(itertools.chain(preferred, iterator))
+        return self.select_peer(itertools.chain(preferred, iterator), wait_start)
 
     def ping_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""
@@ -114,6 +160,7 @@ class FailureDetector:
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
         if (watch := self._watches.get(peer)) is not None:
+            watch.resume_time = self._clock.now + seconds
             watch.ping_time += seconds
             watch.suspicion_time += seconds
 
@@ -133,7 +180,17 @@ class FailureDetector:
         self._reported = NO_PEERS
 
     def send_ping(self, peer: int) -> None:
+        self.start_round_trip(peer)
         self._outbox.send_message(peer, Ping(self._get_height(), peer in self.suspected))
+
+    def start_round_trip(self, peer: int) -> None:
+        """Note a request that `peer` answers at once. The first one includes a handshake."""
+        if peer in self._heard_times and peer not in self.suspected:
+            self._ping_times.setdefault(peer, self._clock.now)
+
+    def end_round_trip(self, peer: int) -> None:
+        if (time := self._ping_times.pop(peer, None)) is not None:
+            self._round_trips.add_sample(self._clock.now - time)
 
     def handle_ping(self, sender: int, ping: Ping) -> None:
         # A peer that can send but not receive suspects everyone, and must not appear reachable.
@@ -144,8 +201,10 @@ class FailureDetector:
     def record_message(self, sender: int) -> None:
         now = self._heard_times[sender] = self._clock.now
         if (watch := self._watches.get(sender)) is not None:
-            watch.ping_time = now + self._timing.ping_interval_seconds
-            watch.suspicion_time, watch.ping_count = math.inf, 0
+            watch.ping_time = max(now, watch.resume_time) + self._timing.ping_interval_seconds
+            watch.suspicion_time = watch.first_ping_time = math.inf
+            watch.ping_count = 0
+            self._overdue.discard(sender)
         if self.suspected and sender in self.suspected:
             self.suspected -= PeerSet.from_indices([sender])
             self._return_times[sender] = now
@@ -163,6 +222,7 @@ class FailureDetector:
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
+                self._overdue.discard(peer)
                 continue
             if now >= watch.suspicion_time and peer not in self.suspected:
                 self._suspect_peer(peer, Mark.PEER_SUSPECTED)
@@ -171,25 +231,30 @@ class FailureDetector:
         if self._watches:
             self._clock.schedule_tick()
 
-    def _is_overdue(self, peer: int) -> bool:
+    def _is_nearly_suspected(self, peer: int) -> bool:
         watch = self._watches.get(peer)
-        overdue_margin = self._timing.lookahead_margin_seconds
-        return watch is not None and self._clock.now >= watch.suspicion_time - overdue_margin
+        margin = self._timing.lookahead_margin_seconds
+        return watch is not None and self._clock.now >= watch.suspicion_time - margin
 
     def _ping_peer(self, peer: int, timeout: float) -> None:
         """Ping `peer` now, unless it was heard recently, and suspect it after `timeout`."""
         now = self._clock.now
         if peer == self._index or not self.watch_peer(peer):
             return
-        if not self.was_heard_since(peer, now - self._timing.ping_interval_seconds):
-            watch = self._watches[peer]
-            if watch.ping_count == 0:
-                self._ping_watched_peer(peer, watch)
-            watch.suspicion_time = min(watch.suspicion_time, now + timeout)
+        watch = self._watches[peer]
+        if not (
+            watch.ping_count or self.was_heard_since(peer, now - self._timing.ping_interval_seconds)
+        ):
+            self._ping_watched_peer(peer, watch)
+        watch.suspicion_time = min(
+            watch.suspicion_time, max(watch.first_ping_time, watch.resume_time) + timeout
+        )
+        self._clock.schedule_check(watch.suspicion_time)
 
     def _ping_watched_peer(self, peer: int, watch: _Watch) -> None:
         now, timeout = self._clock.now, self._timing.ping_timeout_seconds
         watch.ping_count += 1
+        watch.first_ping_time = min(watch.first_ping_time, now)
         watch.ping_time = now + timeout * min(1, watch.ping_count / 4)
         watch.suspicion_time = min(watch.suspicion_time, now + timeout)
         self.send_ping(peer)
@@ -207,6 +272,8 @@ class FailureDetector:
 
     def _suspect_peer(self, peer: int, mark: Mark) -> None:
         self.suspected |= PeerSet.from_indices([peer])
+        self._overdue.discard(peer)
+        self._ping_times.pop(peer, None)
         self._record_change(peer, mark)
 
     def _record_change(self, peer: int, mark: Mark) -> None:

@@ -5,6 +5,7 @@ import enum
 
 class Mark(enum.Enum):
     PEER_SUSPECTED = enum.auto()
+    PEER_OVERDUE = enum.auto()
     SUSPICION_ADOPTED = enum.auto()
     SUSPICION_CLEARED = enum.auto()
     DISK_FOUND_EMPTY = enum.auto()
@@ -31,7 +32,11 @@ class Mark(enum.Enum):
     BALLOT_DEFERRED = enum.auto()
     DECISION_ADOPTED = enum.auto()
     RELAY_SUBSTITUTED = enum.auto()
+    RELAY_BYPASSED = enum.auto()
     STRAGGLER_TIMEOUT_EXPIRED = enum.auto()
+    STANDBY_COUNTED = enum.auto()
+    SLICE_PULLED = enum.auto()
+    RECEIPTS_MISMATCHED = enum.auto()
     TASK_SUBSTITUTED = enum.auto()
     VOTE_REBUILT = enum.auto()
     RESTORE_REFUSED = enum.auto()

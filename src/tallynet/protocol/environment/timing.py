@@ -10,8 +10,8 @@ _ASCENDING_SEQUENCES = (
     ("tick_interval", "ping_interval", "ping_timeout", "return_window"),
     # A request is repeated before its receiver forgets it, and before a backup acts on it.
     ("retry_delay", "max_retry_delay", "max_request_gap", "takeover_delay", "demand_lease"),
-    # A batch is flushed before its receipts are missed.
-    ("batch_delay", "max_batch_delay", "receipt_timeout", "first_receipt_timeout"),
+    # Receipts are requested before they are missed.
+    ("batch_interval", "receipt_timeout", "first_receipt_timeout"),
     # A lasting loss is reported again before the last report expires.
     ("retry_delay", "loss_report_lifetime"),
     # An abort follows several polls.
@@ -36,12 +36,12 @@ class Timing:
     max_retry_delay_seconds: float = 8.0
     # Work that was requested is dropped unless the request is repeated within this time.
     demand_lease_seconds: float = 20.0
-    # How long a delegate waits for the other votes of its batch.
-    dispersal_delay_seconds: float = 0.6
-    # A holder collects fragments for one fsync, and a cell leader votes for one entry, until none
-    # has arrived for this long, or the first has waited for the maximum.
-    batch_delay_seconds: float = 0.4
-    max_batch_delay_seconds: float = 1.2
+    # Delegates batch the votes that arrive this soon after the first one of their cell.
+    burst_window_seconds: float = 0.8
+    # A cell leader collects receipts and admits votes at this interval, except for the last votes.
+    batch_interval_seconds: float = 0.9
+    # An admitted voter is silent for this long, and then checks that its cell still has a leader.
+    reminder_interval_seconds: float = 30.0
     # After a decision, connections and phase 1 wait until its labels have been delivered.
     warm_up_delay_seconds: float = 1.0
     # How long data that is probably in transit is awaited before it is requested.
@@ -201,3 +201,13 @@ class Timing:
     def call_timeout_seconds(self) -> float:
         """An outbound-only voter calls a leader that has started or restarted within this time."""
         return self.ping_timeout_seconds + self.ping_interval_seconds
+
+    @property
+    def initial_hedge_timeout_seconds(self) -> float:
+        """The hedge timeout of a process that has measured no round trip yet."""
+        return self.ping_timeout_seconds / 4
+
+    @property
+    def stall_timeout_seconds(self) -> float:
+        """A cell without a new vote or receipt for this long looks for the cause."""
+        return self.ping_interval_seconds

@@ -1,6 +1,8 @@
 """A vote on its way from its voter to the holders of its cell."""
 
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
@@ -26,6 +28,8 @@ class Admission(AttemptMessage, tag=12):
     """The receiver's committed vote; None if the cell has closed without one."""
 
     vote_id: VoteId | None
+    # The sender reaches an earlier leader, so it leads only while voters keep asking it.
+    is_backup: bool = False
 
 
 class Upload(AttemptMessage, tag=13):
@@ -51,10 +55,27 @@ class StoreFragments(AttemptMessage, tag=15):
     fragments: list[Fragment]
 
 
-class Receipts(AttemptMessage, tag=16):
-    """The (voter, vote id, fragment index) of fragments that the sender has fsynced."""
+class ReceiptRequest(AttemptMessage, tag=39):
+    voters: list[PeerIndex]
+    is_compact: bool  # whether one `Receipt` may cover several of `voters`
 
-    receipts: list[tuple[PeerIndex, VoteId, Natural]]
+
+class Receipt(NamedTuple):
+    fragment_index: Natural
+    voters: Annotated[list[PeerIndex], Meta(min_length=1)]
+    checksum: VoteId  # see `combine_vote_ids`
+
+
+class Receipts(AttemptMessage, tag=16):
+    """Fragments that the sender has fsynced."""
+
+    receipts: list[Receipt]
+
+
+class CellView(AttemptMessage, tag=48):
+    """The voters that the cell's leader does not reach, as far as they concern the receiver."""
+
+    absent: PeerSet
 
 
 class DispersalRequest(AttemptMessage, tag=17):
@@ -65,7 +86,7 @@ class DispersalRequest(AttemptMessage, tag=17):
 
 
 class LeadRequest(AttemptMessage, tag=38):
-    """The sender has no vote, but knows of votes that aborted attempts have admitted."""
+    """The sender has no vote, but knows of admitted votes that need a leader."""
 
 
 class CarryRequest(AttemptMessage, tag=18):

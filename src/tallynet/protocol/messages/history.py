@@ -27,6 +27,7 @@ class Decided(Message, tag=2):
 class HistoryRequest(Message, tag=3):
     start_height: Natural
     last_final_round: Natural
+    proposal_hash: bytes = b""  # of the decision for `start_height` that the sender has accepted
 
 
 class HistoryPage(Message, tag=4):

@@ -1,5 +1,6 @@
 """Between the cells and the proposer."""
 
+import enum
 from typing import Annotated
 
 from msgspec import Meta
@@ -29,9 +30,15 @@ class CellReport(AttemptMessage, tag=23):
     route: Route = ()
 
 
+class ClosingStage(enum.IntEnum):
+    OPEN = 0
+    DRAINING = 1  # the quorum has voted: close once no further vote is expected
+    FORCED = 2  # the straggler timeout has passed: close now
+
+
 class CloseRequest(AttemptMessage, tag=24):
     cell_index: Natural
-    should_close: bool
+    stage: ClosingStage
     progress: Progress
     route: Route = ()
 

@@ -6,15 +6,32 @@ each holder one message for all of them. See journal/dispersal.md.
 """
 
 import heapq
-from collections.abc import Mapping, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
 from functools import lru_cache
 
+import numpy as np
+
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.placement.layout import Cell, Layout
-from tallynet.protocol.placement.placement import MAX_KBPS, get_uplink_kbps, has_low_bandwidth
+from tallynet.protocol.placement.layout import (
+    HEIGHTS_PER_ROTATION,
+    Cell,
+    Layout,
+    LazyCells,
+    get_proposer_offset,
+)
+from tallynet.protocol.placement.placement import (
+    MAX_KBPS,
+    Placement,
+    get_uplink_kbps,
+    has_low_bandwidth,
+)
 
 # Above this mean size, one more copy of a vote costs more than batching its fragments saves.
 MAX_BATCHED_SLICE_BYTES = 1_000
+# The budget for second copies of slices. Larger votes keep the links busy without them.
+MAX_REPLICATED_VOTE_BYTES = 48_000
+STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
 
 def is_worth_batching(slices: Sequence[bytes]) -> bool:
@@ -27,23 +44,59 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (has_low_bandwidth(member) or not member.accepts_inbound)
 
 
-@lru_cache(maxsize=8)
-def assign_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
-    """Return the delegate of each voter that has one.
+def is_replicated(slice_bytes: int, cell: Cell) -> bool:
+    """Return whether a vote with slices of this size is small enough for standbys to get them."""
+    return slice_bytes * cell.slice_count <= MAX_REPLICATED_VOTE_BYTES
 
-    Each voter, slowest first, gets the holder that would finish sending its votes first, unless
-    that takes longer than sending its own. The leader and the proposer have enough to send, and
-    get none. Relaying the labels counts as one vote.
+
+def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
+    """Return the first delegate of each voter that has one. It may not be a holder at `height`.
+
+    The assignment lasts as long as the placement and its leaders, and so do the connections.
     """
+    return assign_delegates(layout.placement, cell.index, height - height % HEIGHTS_PER_ROTATION)
+
+
+def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> Iterator[int]:
+    """Yield the holders in the order in which `voter` tries them as its delegate."""
+    if (
+        first := get_delegates(layout, cell, height).get(voter)
+    ) is not None and first in cell.rule.members:
+        yield first
+    others = (holder for holder in cell.iterate_holders(voter) if holder != first)
     members = layout.placement.registry.members
+    nearest = itertools.islice(others, STANDBY_CHOICE_COUNT)
+    yield from sorted(nearest, key=lambda holder: -_get_rate(members[holder]).bit_length())
+    yield from others
+
+
+def _get_rate(member: Member) -> int:
+    return min(get_uplink_kbps(member), MAX_KBPS)  # no higher hint can be checked
+
+
+@lru_cache(maxsize=8)
+def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapping[int, int]:
+    """Give each voter, slowest first, the holder that would finish sending its votes first.
+
+    A voter gets none if sending its own is faster. The leader and the proposer have enough to send,
+    and get no voter. Relaying the labels counts as one vote.
+    """
+    is_available = placement.reachable.build_mask(placement.index_limit) & placement.is_inbound
+    cell = LazyCells(placement, is_available)[cell_index]
+    relays = placement.ranked[: (len(placement.ranked) - 1) // placement.relay_fanout]
+    is_relay = np.isin(cell.holders, relays).tolist()
+    members = placement.registry.members
 
     def get_rate(peer: int) -> int:
-        return min(get_uplink_kbps(members[peer]), MAX_KBPS)  # no higher hint can be checked
+        return _get_rate(members[peer])
 
-    busy_peers = (next(cell.iterate_leaders(height)), next(layout.iterate_proposers(height)))
+    proposer = placement.ranked[
+        (placement.worker_count - 1 - get_proposer_offset(height)) % placement.worker_count
+    ]
+    busy_peers = (next(cell.iterate_leaders(height)), proposer)
     holders = [peer for peer in cell.holders[::-1] if peer not in busy_peers] or [*cell.holders]
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
-    counts = [1 + layout.is_relay(holder) for holder in holders]
+    counts = [1 + is_relay[cell.holders.index(holder)] for holder in holders]
     heap = [((count + 1) / get_rate(holders[i]), i, count) for i, count in enumerate(counts)]
     heapq.heapify(heap)
     delegates: dict[int, int] = {}

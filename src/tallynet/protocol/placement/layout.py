@@ -39,6 +39,10 @@ SOURCE_ROTATION_SECONDS = 120
 ROOT_NODE = -1
 
 
+def get_proposer_offset(height: int) -> int:
+    return height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT
+
+
 def rotate_items(items: Sequence[int], offset: int) -> Iterator[int]:
     return (items[(offset + step) % len(items)] for step in range(len(items)))
 
@@ -85,9 +89,34 @@ class Cell:
         return list(itertools.islice(self.iterate_leaders(height), 2))
 
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
-        """Yield the fragment's holder, then the others, from a parity holder, which has no task."""
-        yield self.holders[fragment_index]
-        yield from rotate_items(self.holders, fragment_index + self.slice_count)
+        """Yield the fragment's holder, then each other holder.
+
+        The first steps are `slice_count` long, so the standbys of different slices differ. They
+        skip the leaders, which receive enough.
+        """
+        holders, count = self.holders, len(self.holders)
+        leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
+        steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
+        positions = [fragment_index, *(i % count for i in steps if i % count not in leaders)]
+        yield from (holders[position] for position in positions)
+        others = rotate_items(range(count), fragment_index + self.slice_count)
+        yield from (holders[position] for position in others if position not in positions)
+
+    def list_slice_holders(self, slice_index: int, absent: PeerSet) -> list[int]:
+        """Return the holder that counts a slice, and its standby."""
+        present = (p for p in self.iterate_fragment_holders(slice_index) if p not in absent)
+        return list(itertools.islice(present, 2))
+
+    def assign_fragments(self, absent: PeerSet) -> dict[int, int]:
+        """Return the holder for each fragment index. None gets more than one besides its own."""
+        assigned = {i: holder for i, holder in enumerate(self.holders) if holder not in absent}
+        spare_holders = set(assigned.values())
+        for index in range(len(self.holders)):
+            if index not in assigned and spare_holders:
+                candidates = self.iterate_fragment_holders(index)
+                assigned[index] = next(peer for peer in candidates if peer in spare_holders)
+                spare_holders.remove(assigned[index])
+        return assigned
 
     def _alternate_holders(self, high_bandwidth: Iterator[int], offset: int) -> Iterator[int]:
         others = rotate_items(self.holders[self.high_bandwidth_count :], offset)
@@ -212,7 +241,7 @@ class Layout:
         return self.iterate_workers(peer + int(now // SOURCE_ROTATION_SECONDS))
 
     def iterate_proposers(self, height: int) -> Iterator[int]:
-        return self.iterate_workers(height // HEIGHTS_PER_ROTATION % PROPOSER_COUNT)
+        return self.iterate_workers(get_proposer_offset(height))
 
     def iterate_repairers(self, height: int, cell_index: int, fragment_index: int) -> Iterator[int]:
         """Yield this layout's holders in the order in which they repair a fragment of `height`.
@@ -245,16 +274,36 @@ class Layout:
         node = self._nodes.item(peer) if peer < len(self._nodes) else NO_POSITION
         return None if node == NO_POSITION else node
 
-    def is_relay(self, peer: int) -> bool:
-        """Return whether `peer` has an inner node."""
-        return (node := self.get_node(peer)) is not None and node < self._relay_count
-
     def get_parent_node(self, node: int) -> int:
         return node // self._fanout - 1
+
+    def get_standby_node(self, node: int) -> int:
+        """Return the inner node whose owner also connects to the children of inner node `node`."""
+        level = self._get_inner_level(node)
+        return level[(node - level.start + len(level) // 2) % len(level)]
+
+    def list_standby_children(self, node: int) -> Sequence[int]:
+        """Return the nodes of which `node` is the standby parent. The top level forms a ring."""
+        top_level, children = self.get_child_nodes(ROOT_NODE), []
+        if node in top_level:
+            children.append((node + 1) % len(top_level))
+        if node < self._relay_count:
+            level = self._get_inner_level(node)
+            children += self.get_child_nodes(level[node - level.start - len(level) // 2])
+        return children
+
+    def _get_inner_level(self, node: int) -> range:
+        """Return the inner nodes at the depth of `node`. Distant ones share no ancestor."""
+        start = 0
+        while (stop := self._fanout * (start + 1)) <= node:
+            start = stop
+        return range(start, min(stop, self._relay_count))
 
     def iterate_node_candidates(self, node: int) -> Iterator[int]:
         yield self.ranked[node]
         if node < self._relay_count:
+            if (standby := self.get_standby_node(node)) != node:
+                yield self.ranked[standby]
             substitutes = self._relay_substitutes
             yield substitutes[-1 - node % len(substitutes)]
             # Each further choice is a rotation of the relays, so few peers get two more nodes.

@@ -30,6 +30,7 @@ SMALL_NETWORK_PEER_COUNT = 16  # up to this size, low-bandwidth peers are holder
 # number of holders, cells are a third larger.
 LARGE_NETWORK_HOLDER_COUNT = 4_000
 HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for extra work
+MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of the labels
 NO_POSITION = -1
 
 Indices = NDArray[np.int32]
@@ -110,7 +111,8 @@ class Placement:
         self.is_preferred_holder: Mask = is_holder | is_fast
         self.ring: Indices = peers[is_holder[peers]]  # the holders in the order of their hashes
         # The relay tree has no more inner nodes than there are holders.
-        self.relay_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
+        minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
+        self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[self.ranked])
 
     def list_voters(self, cell_index: int) -> Indices:
         """Return the voters of a cell, fastest first."""
@@ -149,6 +151,17 @@ class Placement:
 def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
     minimum = max(SMALL_NETWORK_PEER_COUNT, compute_share(inbound_count, MINIMUM_HOLDER_PERCENT))
     return max(1, min(minimum, inbound_count), fast_count)
+
+
+def _select_fanout(minimum: int, ranked_uplink_bits: NDArray[np.int32]) -> int:
+    """Return the fan-out with which the slowest inner node of the relay tree is done first."""
+    slowest_bits = np.minimum.accumulate(np.minimum(ranked_uplink_bits, MAX_KBPS.bit_length()))
+
+    def compute_duration(fanout: int) -> float:
+        relay_count = max(1, (len(slowest_bits) - 1) // fanout)
+        return math.ldexp(fanout, -int(slowest_bits[relay_count - 1]))
+
+    return min(range(minimum, MAX_FANOUT_FACTOR * minimum + 1), key=compute_duration)
 
 
 def _compute_loss_variance(ascending_ranks: NDArray[np.int64], cell_count: int) -> int:

@@ -1,7 +1,7 @@
 """The entries of a cell's log, and the state that a sequence of them produces."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated
 
 import msgspec
@@ -67,6 +67,11 @@ def compute_log_hash(entries: tuple[bytes, ...]) -> bytes:
 
 def get_vote_id(vote_digest: bytes) -> VoteId:
     return vote_digest[:8]
+
+
+def combine_vote_ids(vote_ids: Sequence[VoteId]) -> VoteId:
+    """Return a checksum of `vote_ids`. That of a single id is the id."""
+    return vote_ids[0] if len(vote_ids) == 1 else hashlib.sha256(b"".join(vote_ids)).digest()[:8]
 
 
 def compute_closed_set_checksum(closed_set: Admissions) -> int:

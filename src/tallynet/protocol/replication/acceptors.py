@@ -116,6 +116,9 @@ class FleetAcceptor(DurableAcceptor):
             return False
         return True
 
+    def get_proposal_hash(self) -> bytes:
+        return b"" if self._verified is None else self._verified.proposal.decision.compute_hash()
+
     def find_proposal(self, decision_hash: bytes) -> tuple[Proposal, Labels | None] | None:
         """Return the proposal with this hash and its labels, if this peer has seen it."""
         if self._verified is None and self.state.log.entries:

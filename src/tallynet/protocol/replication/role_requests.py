@@ -18,6 +18,10 @@ class RoleRequests:
         self._is_first_reachable = False
         self._first_time = self._last_time = -math.inf  # of the current series of requests
 
+    @property
+    def is_first_reachable(self) -> bool:
+        return self._is_first_reachable
+
     def add_request(self, candidates: Iterable[int]) -> None:
         """Record a message whose sender suspects every candidate before this peer."""
         if not self._is_current():

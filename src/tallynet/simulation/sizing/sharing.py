@@ -7,6 +7,7 @@ from unittest import mock
 
 from tallynet.protocol.chain import history, labels, vote_slices
 from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.placement import delegation
 from tallynet.protocol.replication import acceptors
 from tallynet.protocol.roles.proposer import rebalance
 from tallynet.protocol.services.dispersal import disperser, upload_bases
@@ -51,7 +52,7 @@ _CACHED_CALLS: tuple[_Target, ...] = (
     ((history,), "build_placement", _build_value_key),
     ((history, rebalance), "build_layout", _build_value_key),
     ((history,), "build_task_graph", _build_value_key),
-    ((disperser,), "assign_delegates", _build_value_key),
+    ((delegation,), "assign_delegates", _build_value_key),
 )
 
 

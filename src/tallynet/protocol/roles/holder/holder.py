@@ -1,10 +1,10 @@
 """A holder stores one fragment of each vote of its cell, and is an acceptor of the cell's log."""
 
 import math
-from collections.abc import Callable
 
-from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Reply
-from tallynet.protocol.environment.batch_timer import BatchTimer
+from tallynet.consensus.messages import NO_BALLOT, Accept, Reply
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -15,12 +15,11 @@ from tallynet.protocol.messages.cell_log import (
     CellReply,
     CellRequest,
 )
-from tallynet.protocol.messages.dispersal import Receipts, StoreFragments
+from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import (
     CellEntry,
     CellState,
-    VoteId,
     check_entries,
     compute_closed_set_checksum,
     compute_entry_hash,
@@ -29,6 +28,9 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.roles.holder.receipt_reporter import ReceiptReporter
+from tallynet.protocol.roles.holder.slice_standby import SliceStandby
+from tallynet.protocol.services.tallying.height_states import HeightState
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 
@@ -36,26 +38,25 @@ class Holder:
     def __init__(
         self,
         environment: Environment,
+        detector: FailureDetector,
         disk: Disk,
         cell: Cell,
         store: VoteStore,
+        state: HeightState,
         acceptor: DurableAcceptor,
-        on_idle: Callable[[], None],
     ) -> None:
-        """`on_idle` is called when the last vote is reported, and the commit is awaited."""
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._disk = disk
-        self._on_idle = on_idle
-        self._idle_time = math.inf
         self._height = store.epoch.height
         self._cell = cell
         self._store = store
+        self._runner = state.runner
         self._acceptor = acceptor
-        self._expected_vote_count = len(cell.voters & store.epoch.layout.reachable)
-        self._unreported: list[tuple[int, VoteId, int]] = []
-        self._batch_timer = BatchTimer(environment)
+        self._reporter = ReceiptReporter(environment, disk, cell, store)
+        self._standby = SliceStandby(environment, detector, cell, store, state)
+        self._counting_time = math.inf  # when to count the slices that are here
 
     @property
     def lacks_closed_set(self) -> bool:
@@ -63,15 +64,18 @@ class Holder:
         is_holder = self._index in self._cell.rule.members
         return is_holder and self._store.get_closed_set(self._cell.index) is None
 
+    def set_absent_peers(self, absent: PeerSet) -> None:
+        self._reporter.set_absent_peers(absent)
+        self._standby.set_absent_peers(absent)
+        self._report_last_votes()
+
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self._store.add_fragments(message.fragments)
-        self._unreported += [fragment[:3] for fragment in message.fragments]
-        # The last vote is on the round's critical path, so it does not wait for a batch.
-        if len(self._store.fragments) >= self._expected_vote_count:
-            self._report_fragments()
-            self._disk.call_after_sync(self._schedule_idle_work)
-        elif self._batch_timer.should_flush(len(self._unreported)):
-            self._report_fragments()
+        self._reporter.add_fragments(message.fragments)
+        self._report_last_votes()
+
+    def handle_receipt_request(self, sender: int, request: ReceiptRequest) -> None:
+        self._reporter.handle_request(sender, request)
 
     def handle_request(self, sender: int, message: CellRequest) -> None:
         def send_reply(reply: Reply) -> None:
@@ -79,14 +83,14 @@ class Holder:
 
         if isinstance(message.request, Accept):
             check_entries(message.request.entries, self._cell.voters)
-        previous_ballot = self._acceptor.state.promised
+        previous_log = self._acceptor.state.log
+        self._store.save_fragments()  # they share the acceptor's fsync
         self._acceptor.handle_request(message.request, send_reply)
-        if isinstance(message.request, Prepare) or self._acceptor.state.promised > previous_ballot:
-            fragments = self._store.fragments  # a new leader has none of the earlier receipts
-            self._unreported = [
-                (*key, fragment_index) for key in fragments for fragment_index in fragments[key]
-            ]
-        self._report_fragments()  # shares the acceptor's fsync
+        if (log := self._acceptor.state.log) is not previous_log:
+            admissions = CellState(log.entries).admissions
+            self._reporter.discard_votes(admissions)
+            self._standby.set_admissions(admissions)
+        self._report_last_votes()
 
     def handle_append(self, sender: int, append: CellAppend) -> None:
         """An entry that cannot be completed counts as lost, so the leader sends it in full."""
@@ -133,22 +137,17 @@ class Holder:
             store.fetch_closed_set(self._cell)
 
     def check_timeouts(self) -> None:
-        if self._batch_timer.should_flush(len(self._unreported)):
-            self._report_fragments()
-        if self._clock.check_deadline(self._idle_time):
-            self._idle_time = math.inf
-            self._on_idle()
+        self._standby.check_timeouts(self._reporter.awaited_count)
+        if self._clock.check_deadline(self._counting_time):
+            self._counting_time = math.inf
+            self._runner.prepare_counting()
 
-    def _schedule_idle_work(self) -> None:
-        """Use the next check, so that the receipts are sent first."""
-        self._idle_time = self._clock.now
-        self._clock.schedule_check(self._idle_time)
-
-    def _report_fragments(self) -> None:
+    def _report_last_votes(self) -> None:
         ballot = self._acceptor.state.promised
-        receipts = Receipts(self._height, self._unreported)
-        self._unreported = []
-        self._batch_timer.start_batch()
-        self._store.save_fragments()
-        if receipts.receipts and ballot != NO_BALLOT:
-            self._disk.call_after_sync(lambda: self._outbox.send_message(ballot.peer, receipts))
+        if ballot != NO_BALLOT and self._reporter.report_last_votes(ballot.peer):
+            self._disk.call_after_sync(self._schedule_counting)
+
+    def _schedule_counting(self) -> None:
+        """Count while the cell's log commits, in the next check, after the receipts are sent."""
+        self._counting_time = self._clock.now
+        self._clock.schedule_check(self._counting_time)

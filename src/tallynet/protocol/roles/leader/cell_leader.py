@@ -5,12 +5,12 @@ first candidate at warm-up, and lasts while no earlier candidate is reachable.
 """
 
 import math
+from collections.abc import Callable
 from random import Random
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.environment.batch_timer import BatchTimer
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -20,18 +20,25 @@ from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     CarryReply,
     LeadRequest,
+    ReceiptRequest,
     Receipts,
     UploadRequest,
 )
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
+    ClosingStage,
     ProgressReport,
     ProposerBlocked,
     Route,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import Admissions, CellEntry, compute_closed_set_checksum
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    CellEntry,
+    VoteId,
+    compute_closed_set_checksum,
+)
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.uplinks import Uplinks
@@ -40,6 +47,7 @@ from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
+from tallynet.protocol.roles.leader.voter_presence import VoterPresence
 from tallynet.protocol.services.routing.router import Router, send_routed_reply
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -57,6 +65,7 @@ class CellLeader:
         store: VoteStore,
         acceptor: DurableAcceptor,
         router: Router,
+        has_proposal: Callable[[], bool],
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -69,29 +78,36 @@ class CellLeader:
         self._cell = cell
         self._store = store
         self._router = router
+        self._has_proposal = has_proposal
+        self._connected_leaders = cell.list_connected_leaders(epoch.height)
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
         self._migrations = MigrationTracker(environment, detector, epoch, cell, self._tracker)
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
+        self._presence = VoterPresence(environment, detector, epoch, cell)
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
-        self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
         self._uplinks: Uplinks = {}
         self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
         self._voting_time = math.inf  # when this peer first learned of a vote
-        self._call_deadline = math.inf  # by which every running outbound-only voter has called
-        if self._index in cell.list_connected_leaders(epoch.height):
-            self._call_deadline = self._clock.now + self._timing.call_timeout_seconds
         self._is_leading = False
-        self._should_close = False
-        self._batch_timer = BatchTimer(environment)
+        self._stage = ClosingStage.OPEN
+        self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
+        self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
+        self._announced_progress: ProgressReport | None = None
+        self._report_time = self._clock.now  # of the last change
         self._last_report: CellReport | None = None
         self._last_progress: ProgressReport | None = None
 
     @property
     def _is_voting(self) -> bool:
         return self._voting_time < math.inf
+
+    @property
+    def _is_stalled(self) -> bool:
+        progress_time = max(self._tracker.progress_time, self._voting_time)
+        return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -101,17 +117,24 @@ class CellLeader:
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
+        is_repeated = sender in self._tracker.announced
+        if not self._list_pending_voters():
+            self._batch_time = self._clock.now
         self._tracker.add_announcement(sender, request.vote_id, announcer=sender)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
         self._take_role(is_voting=True)
         admissions, is_closed = self._get_committed()
         if is_closed or sender in admissions:
-            admission = Admission(self._epoch.height, admissions.get(sender))
-            self._outbox.send_message(sender, admission)
-        if self._last_progress is not None:
+            self._send_admission(sender, admissions.get(sender))
+        if self._last_progress is not None and is_repeated:
             self._outbox.send_message(sender, self._last_progress)
         self._propose_entry()
+        if (
+            self._is_leading
+            and not self._find_unannounced_voters(admissions) - self._detector.suspected
+        ):
+            self._send_report()
 
     def handle_lead_request(self, sender: int, request: LeadRequest) -> None:
         self._take_role(is_voting=True)
@@ -135,8 +158,8 @@ class CellLeader:
         self._blocked_proposers[message.proposer] = expiry
 
     def handle_close_request(self, route: Route, request: CloseRequest) -> None:
-        if request.should_close and not self._should_close:
-            self._should_close = True
+        if request.stage > self._stage:
+            self._stage = request.stage
             self._migrations.repeat_old_searches()
         self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         # A close request may only answer this peer's report, which must not keep a backup leading.
@@ -149,13 +172,12 @@ class CellLeader:
                 self._environment, route, replace(self._build_report(), is_answer=True)
             )
         self._propose_entry()
-        report = ProgressReport(self._epoch.height, self._should_close, request.progress)
-        if self._is_leading and report != self._last_progress:
-            self._last_progress = report
-            for voter in self._cell.voters - self._detector.suspected:
-                self._outbox.send_message(voter, report)
+        is_sealed = self._stage is not ClosingStage.OPEN
+        self._last_progress = ProgressReport(self._epoch.height, is_sealed, request.progress)
+        self._announce_progress()
 
     def check_timeouts(self) -> None:
+        self._probe_leader()
         if not self._is_voting:
             return
         self._clock.schedule_tick()
@@ -168,20 +190,72 @@ class CellLeader:
             first = next(self._cell.iterate_leaders(self._epoch.height))
             if not was_leading and first != self._index:  # a failure is rarely the only one
                 self._detector.ping_peers(self._cell.voters)
-            self._detector.ping_peers(self._cell.voters - self._epoch.layout.reachable)
-            for voter in self._cell.holders + self._cell.other_voters:
-                self._detector.watch_peer(voter)
-            _, is_closed = self._get_committed()
-            if not is_closed:
-                self._log.check_timeouts()
-            if not is_closed and self._log.proposed is not None:
-                holders = self._tracker.request_missing_fragments(self._log.proposed.admissions)
-                self._log.confirm_ballot(sorted(holders))
-                self._migrations.request_votes(self._log.proposed.admissions)
-                self._propose_entry()
-            elif not (is_closed or self._should_close):  # phase 1 is slow on new connections
-                self._migrations.request_votes(self._log.read_accepted_admissions())
+            self._lead_voting()
         self._send_report()
+
+    def _lead_voting(self) -> None:
+        admissions, is_closed = self._get_committed()
+        self._presence.watch_voters(self._find_unannounced_voters(admissions), self._is_stalled)
+        self._announce_progress()
+        if is_closed:
+            return
+        self._log.check_timeouts()
+        if (proposed := self._log.proposed) is not None:
+            self._tracker.request_missing_fragments(proposed.admissions)
+            self._migrations.request_votes(proposed.admissions)
+            self._propose_entry()
+            self._start_next_batch()
+        elif self._stage is ClosingStage.OPEN:  # phase 1 is slow on new connections
+            self._migrations.request_votes(self._log.read_accepted_admissions())
+
+    def _start_next_batch(self) -> None:
+        """Send each holder one frame: the last batch's entry, the view, and the next request."""
+        pending, interval = self._list_pending_voters(), self._timing.batch_interval_seconds
+        if not (pending or self._presence.has_view_changed):
+            return
+        idle_seconds = self._batch_time - max(
+            self._tracker.progress_time, self._tracker.request_time
+        )
+        interval = min(max(interval, idle_seconds / 2), self._timing.max_retry_delay_seconds)
+        if not self._clock.check_deadline(self._batch_time + interval):
+            return
+        self._batch_time = self._clock.now
+        self._clock.schedule_check(self._batch_time + interval)
+        self._propose_entry(is_due=True)
+        self._presence.share_view(PeerSet.from_indices(self._get_committed()[0]))
+        if pending:
+            request = ReceiptRequest(self._epoch.height, pending, self._tracker.is_compact)
+            for holder in self._cell.holders:
+                if holder not in self._detector.suspected:
+                    self._outbox.send_message(holder, request)
+
+    def _probe_leader(self) -> None:
+        """As the standby, ask for the role once the leader is overdue while votes arrive."""
+        leader, *standby = self._connected_leaders
+        if standby != [self._index] or self._is_leading or not self._store.fragments:
+            return
+        if self._get_committed()[1]:  # its replies may now wait behind the labels
+            return
+        if (vote_count := len(self._store.fragments)) != self._leader_wait[0]:
+            self._leader_wait = (vote_count, self._clock.now)
+        if not self._detector.probe_peer(leader, self._leader_wait[1]):
+            self._take_role(is_voting=True)
+
+    def _announce_progress(self) -> None:
+        """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
+        report = self._last_progress
+        if self._is_leading and self._is_stalled and report and report != self._announced_progress:
+            self._announced_progress = report
+            for voter in self._cell.voters - self._detector.suspected:
+                self._outbox.send_message(voter, report)
+
+    def _list_pending_voters(self) -> list[int]:
+        return self._tracker.list_pending_voters(
+            (self._log.proposed or self._log.committed).admissions
+        )
+
+    def _find_unannounced_voters(self, admissions: Admissions) -> PeerSet:
+        return self._cell.voters - PeerSet.from_indices([*admissions, *self._tracker.announced])
 
     def _take_role(self, is_voting: bool) -> None:
         self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
@@ -198,42 +272,58 @@ class CellLeader:
         closed_set = self._store.get_closed_set(self._cell.index)
         return (self._log.committed.admissions, False) if closed_set is None else (closed_set, True)
 
-    def _propose_entry(self) -> None:
+    def _propose_entry(self, is_due: bool = False) -> None:
+        """Append the durable votes if a batch is due, or if no other vote is on its way."""
         proposed = self._log.proposed
         if proposed is None or proposed.is_closed:
             return
         durable = self._tracker.durable
         batch = {voter: durable[voter] for voter in sorted(durable.keys() - proposed.admissions)}
-        missing_count = len(self._cell.voters) - len(proposed.admissions) - len(batch)
-        is_close = not missing_count or (
-            self._should_close and not self._migrations.is_pending(proposed.admissions)
-        )
-        is_due = is_close
-        if batch and not is_close:
-            suspected = self._cell.voters & self._detector.suspected
-            absent_count = sum(v not in batch and v not in proposed.admissions for v in suspected)
-            is_due = missing_count == absent_count or self._batch_timer.should_flush(len(batch))
-        if is_due:
-            if is_close and missing_count:
+        is_complete = len(proposed.admissions) + len(batch) == len(self._cell.voters)
+        is_drained = not self._list_pending_voters()
+        is_close = is_complete or self._should_close(proposed.admissions | batch, is_drained)
+        if is_close or (batch and (is_due or is_drained)):
+            if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
-            self._batch_timer.start_batch()
             self._log.append_entry(CellEntry(batch, is_close), self._tracker.find_holders(batch))
+
+    def _should_close(self, admissions: Admissions, is_drained: bool) -> bool:
+        if self._stage is ClosingStage.FORCED:
+            return not self._migrations.is_pending(admissions)
+        missing = self._cell.voters - PeerSet.from_indices(admissions) if is_drained else NO_PEERS
+        return (
+            self._stage is ClosingStage.DRAINING
+            and is_drained
+            and not self._migrations.is_pending(admissions)
+            and not self._presence.is_vote_expected(missing, self._voting_time)
+        )
 
     def _handle_commit(self, added: Admissions) -> None:
         if self._log.committed.is_closed:
             self._store.add_closed_set(self._cell.index, self._log.committed.admissions)
         self._send_report()
         for voter, vote_id in added.items():
-            self._outbox.send_message(voter, Admission(self._epoch.height, vote_id))
+            self._send_admission(voter, vote_id)
+            if self._last_progress is not None:
+                self._outbox.send_message(voter, self._last_progress)
+
+    def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
+        is_backup = not self._requests.is_first_reachable
+        self._outbox.send_message(voter, Admission(self._epoch.height, vote_id, is_backup))
 
     def _send_report(self) -> None:
         """Report to the proposer and, past each blocked one, to a backup."""
         report = self._build_report()
         is_changed, self._last_report = report != self._last_report, report
+        if is_changed:
+            self._report_time = self._clock.now
+        # The round waits for the proposer from the last vote until its proposal arrives.
+        is_awaited = report.is_voting and not (report.is_waiting or self._has_proposal())
+        wait_start = self._report_time if is_awaited else None
         blocked = self._list_blocked_proposers(report.unreachable)
         for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
             report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
-            recipient = self._router.select_recipient(report)
+            recipient = self._router.select_recipient(report, wait_start)
             if recipient is not None and (
                 self._retries.should_transmit(rank, recipient) or is_changed
             ):
@@ -243,11 +333,11 @@ class CellLeader:
         height = self._epoch.height
         admissions, is_closed = self._get_committed()
         admitted = PeerSet.from_indices(admissions)
-        unreachable = self._cell.voters & self._detector.suspected
-        self._absence_times |= dict.fromkeys(unreachable, self._clock.now)
-        # Peers return in groups after a partition or a restart, so a closed cell waits too.
-        is_waiting = self._count_returned_voters(self._timing.close_delay_seconds) > 0 or (
-            not is_closed and self._is_vote_expected(admissions)
+        unreachable = self._presence.report_unreachable_voters()
+        # Announced votes are not waited for here: a draining cell waits for them by itself.
+        missing = NO_PEERS if is_closed else self._find_unannounced_voters(admissions)
+        is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or (
+            not is_closed and self._migrations.is_pending(admissions)
         )
         return CellReport(
             height,
@@ -255,38 +345,11 @@ class CellLeader:
             self._is_voting,
             admitted,
             unreachable,
-            returned_count=self._count_returned_voters(self._timing.return_window_seconds),
+            returned_count=self._presence.count_returned_voters(self._timing.return_window_seconds),
             is_waiting=is_waiting,
             is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
             closed_set_checksum=compute_closed_set_checksum(admissions) if is_closed else None,
             uplinks=dict(self._uplinks),
-        )
-
-    def _count_returned_voters(self, seconds: float) -> int:
-        """Count the reachable voters that a report of the last `seconds` listed as unreachable."""
-        start_time, suspected = self._clock.now - seconds, self._detector.suspected
-        return sum(
-            time > start_time and voter not in suspected
-            for voter, time in self._absence_times.items()
-        )
-
-    def _is_vote_expected(self, admissions: Admissions) -> bool:
-        detector, start_time = self._detector, self._voting_time
-        missing = self._cell.voters - PeerSet.from_indices(admissions)
-        if missing - detector.suspected or self._migrations.is_pending(admissions):
-            return True
-        # A voter that the last decision lists as unreachable pings the leader when it returns.
-        missing &= self._epoch.layout.reachable
-        members = self._epoch.registry.members
-        # Failing to reach an outbound-only voter proves nothing before it has called this process.
-        if self._clock.now < self._call_deadline and not all(
-            members[voter].accepts_inbound or detector.was_heard(voter) for voter in missing
-        ):
-            return True
-        # A suspicion from before the voting may be stale, unless a failed dial confirms it.
-        return self._clock.now < start_time + self._timing.close_delay_seconds and not all(
-            members[voter].accepts_inbound and detector.has_failed_since(voter, start_time)
-            for voter in missing
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

@@ -6,7 +6,7 @@ from random import Random
 
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Request
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -58,6 +58,7 @@ class CellReplicator:
         self._applied_length = 0
         self._has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
+        self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
         self._retries = detector.create_retries()
         self._progress_time = -math.inf  # of the last broadcast, or the last reply with news
 
@@ -80,19 +81,17 @@ class CellReplicator:
         voters = PeerSet.from_indices(entry.admissions)
         entry_hash = compute_entry_hash(encoded_entry)
         append = CellAppend(self._height, leader.ballot, start, voters, entry.is_close, entry_hash)
-        self._send_to_holders(append, informed_holders)
-        self._broadcast_request(leader.build_accept(start), skipped=informed_holders)
-
-    def confirm_ballot(self, holders: list[int]) -> None:
-        """Send an empty Accept, which each of `holders` either promises or refuses.
-
-        A holder sends its receipts to the leader of the ballot that it has promised. Without this,
-        a leader that has nothing to append never learns of a higher ballot or a lost promise.
-        """
-        assert self._leader is not None
-        message = CellRequest(self._height, self._leader.build_accept(len(self._leader.entries)))
-        for holder in holders:
-            self._outbox.send_message(holder, message)
+        for holder in self._cell.holders:  # fastest first
+            if not self._detector.watch_peer(holder):
+                continue
+            message: Message = append
+            if start and not self._has_been_sent(holder, start):  # it has missed entries
+                accept = leader.build_accept(self._lengths.get(holder, 0))
+                message = CellRequest(self._height, accept)
+            elif holder not in informed_holders:
+                message = CellRequest(self._height, leader.build_accept(start))
+            self._send_message(holder, message, start + 1)
+        self._progress_time = self._clock.now
 
     def stop_leading(self) -> None:
         self._leader, self.proposed = None, None
@@ -125,35 +124,41 @@ class CellReplicator:
             return
         self._check_quorums(leader)
         # While replies arrive, the other requests may still be queued on the uplink.
-        if self._clock.now >= self._progress_time + self._timing.retry_delay_seconds:
-            for holder in self._cell.holders:
+        is_quiet = self._clock.now >= self._progress_time + self._timing.retry_delay_seconds
+        for holder in self._cell.holders:
+            if is_quiet or not self._has_been_sent(holder, len(leader.entries)):
                 self._repeat_request(leader, holder)
+
+    def _has_been_sent(self, holder: int, log_length: int) -> bool:
+        """Return whether that much of the log was sent on the present connection."""
+        return self._sent.get(holder) == (self._detector.get_session(holder), log_length)
 
     def _repeat_request(self, leader: Leader, holder: int) -> None:
         length = self._lengths.get(holder)
         if length == len(leader.entries) or not self._detector.watch_peer(holder):
             return
-        if self._retries.should_transmit(holder, holder):
+        if self._retries.should_transmit((holder, bool(leader.entries)), holder):
             request: Request = leader.prepare
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_RESENT)
                 request = leader.build_accept(length or 0)
-            self._outbox.send_message(holder, CellRequest(self._height, request))
+            self._send_message(holder, CellRequest(self._height, request), len(leader.entries))
+
+    def _send_message(self, holder: int, message: Message, log_length: int) -> None:
+        self._sent[holder] = (self._detector.get_session(holder), log_length)
+        self._outbox.send_message(holder, message)
 
     def _start_ballot(self) -> None:
         state = self._acceptor.state
         ballot = self._ballots.create_ballot(state.promised)
         self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
-        self._broadcast_request(self._leader.prepare)
+        self._send_to_holders(CellRequest(self._height, self._leader.prepare), log_length=0)
 
-    def _broadcast_request(self, request: Request, skipped: PeerSet = NO_PEERS) -> None:
-        self._send_to_holders(CellRequest(self._height, request), self._cell.rule.members - skipped)
-
-    def _send_to_holders(self, message: Message, holders: PeerSet) -> None:
-        self._progress_time = self._clock.now
+    def _send_to_holders(self, message: Message, log_length: int) -> None:
+        self._progress_time, self._sent = self._clock.now, {}
         for holder in self._cell.holders:  # fastest first
-            if holder in holders and self._detector.watch_peer(holder):
-                self._outbox.send_message(holder, message)
+            if self._detector.watch_peer(holder):
+                self._send_message(holder, message, log_length)
 
     def _check_quorums(self, leader: Leader) -> None:
         leader.check_quorums(self._detector.suspected)
@@ -163,7 +168,7 @@ class CellReplicator:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
                 log_hash = compute_log_hash(leader.entries)
                 message = CellAdopt(self._height, leader.ballot, len(leader.entries), log_hash)
-                self._send_to_holders(message, self._cell.rule.members)
+                self._send_to_holders(message, len(leader.entries))
         if leader.commit_length <= self._applied_length:
             return
         added: Admissions = {}

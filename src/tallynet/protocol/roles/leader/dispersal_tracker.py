@@ -1,5 +1,6 @@
 """The cell leader's view of which fragments of which votes are durable."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -7,9 +8,10 @@ from dataclasses import dataclass, field
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import DispersalRequest, FragmentHolders, Receipts
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.cell_log import Admissions, VoteId, combine_vote_ids
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 
@@ -34,6 +36,9 @@ class DispersalTracker:
         # announce a vote. Fragments alone admit nothing.
         self.announced: dict[int, tuple[VoteId, int]] = {}  # voter -> (vote id, announcer)
         self.durable: Admissions = {}
+        self.is_compact = True  # whether one receipt may cover several votes
+        self.progress_time = -math.inf  # of the last new announcement or receipt
+        self.request_time = -math.inf  # of the last request to disperse fragments again
         self._height = height
         self._cell = cell
         self._fragment_indices = {holder: index for index, holder in enumerate(cell.holders)}
@@ -46,7 +51,7 @@ class DispersalTracker:
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
         if self.announced.get(voter) != (vote_id, announcer):
             self.announced[voter] = (vote_id, announcer)
-            self._receipts[voter, vote_id].progress_time = self._clock.now
+            self._receipts[voter, vote_id].progress_time = self.progress_time = self._clock.now
         self._check_vote(voter)
 
     def withdraw_announcements(self, holder: int) -> None:
@@ -54,22 +59,46 @@ class DispersalTracker:
         for voter in [v for v, (_, peer) in self.announced.items() if peer == holder != v]:
             del self.announced[voter]
 
+    def list_pending_voters(self, admitted: Admissions) -> list[int]:
+        """Return the voters whose announced votes may yet become durable."""
+        return [
+            voter
+            for voter, (_, announcer) in self.announced.items()
+            if voter not in admitted
+            and voter not in self.durable
+            and announcer not in self._detector.suspected
+        ]
+
     def handle_receipts(self, sender: int, message: Receipts) -> None:
-        own_index, now = self._fragment_indices.get(sender), self._clock.now
-        required_count = self._cell.required_fragment_count
-        if own_index is None:
+        if sender not in self._fragment_indices:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
-        for voter, vote_id, index in message.receipts:
-            receipts = self._receipts[voter, vote_id]
-            receipts.progress_time = now
-            if index == own_index:
-                receipts.own_bitmap |= 1 << index
-            elif index < len(self._fragment_indices) and (
-                sender not in receipts.extra_indices or self._placements.get(index) == sender
-            ):
-                receipts.extra_indices[sender] = index
-            if receipts.own_bitmap.bit_count() + len(receipts.extra_indices) >= required_count:
-                self._check_vote(voter)
+        for index, voters, checksum in message.receipts:
+            vote_ids = [checksum]
+            if len(voters) > 1:
+                vote_ids = [self.announced[v][0] if v in self.announced else b"" for v in voters]
+            if combine_vote_ids(vote_ids) != checksum:  # some voter has sent two vectors
+                self._outbox.count_mark(Mark.RECEIPTS_MISMATCHED)
+                self.is_compact = False
+            elif index < len(self._fragment_indices):
+                for voter, vote_id in zip(voters, vote_ids, strict=True):
+                    self._add_receipt(sender, voter, vote_id, index)
+
+    def _add_receipt(self, holder: int, voter: int, vote_id: VoteId, index: int) -> None:
+        receipts = self._receipts[voter, vote_id]
+        if index == self._fragment_indices[holder]:
+            if receipts.own_bitmap >> index & 1:
+                return
+            receipts.own_bitmap |= 1 << index
+        elif receipts.extra_indices.get(holder) != index and (
+            holder not in receipts.extra_indices or self._placements.get(index) == holder
+        ):
+            receipts.extra_indices[holder] = index
+        else:
+            return
+        receipts.progress_time = self.progress_time = self._clock.now
+        count = receipts.own_bitmap.bit_count() + len(receipts.extra_indices)
+        if count >= self._cell.required_fragment_count:
+            self._check_vote(voter)
 
     def find_holders(self, votes: Admissions) -> PeerSet:
         """Return the holders that have reported their own fragment of each of `votes`."""
@@ -80,9 +109,7 @@ class DispersalTracker:
             h for h, index in self._fragment_indices.items() if bitmap >> index & 1
         )
 
-    def request_missing_fragments(self, admitted: Admissions) -> set[int]:
-        """Return the holders whose receipts are overdue."""
-        overdue_holders = set[int]()
+    def request_missing_fragments(self, admitted: Admissions) -> None:
         self._update_placements()
         for voter, (vote_id, announcer) in self.announced.items():
             if voter in admitted or self._check_vote(voter):
@@ -115,9 +142,7 @@ class DispersalTracker:
                     placements |= self._find_other_holders(receipts, placements)
             request = DispersalRequest(self._height, voter, vote_id, placements, self._unreachable)
             self._outbox.send_message(announcer, request)
-            if is_stalled:
-                overdue_holders.update(placements.values())
-        return overdue_holders
+            self.request_time = self._clock.now
 
     def _find_other_holders(self, receipts: _Receipts, indices: Iterable[int]) -> FragmentHolders:
         """Move the fragments `indices` to holders that the disperser is known to reach."""
@@ -152,12 +177,6 @@ class DispersalTracker:
         if unreachable == self._unreachable:
             return
         self._unreachable = unreachable
-        self._placements = {i: h for h, i in self._fragment_indices.items() if h not in unreachable}
-        self._reachable_bitmap = sum(1 << index for index in self._placements)
-        spare_holders = set(self._placements.values())
-        for index in sorted(self._fragment_indices[holder] for holder in unreachable):
-            for holder in self._cell.iterate_fragment_holders(index):
-                if holder in spare_holders:
-                    spare_holders.remove(holder)
-                    self._placements[index] = holder
-                    break
+        self._placements = self._cell.assign_fragments(unreachable)
+        indices = self._fragment_indices.items()
+        self._reachable_bitmap = sum(1 << i for holder, i in indices if holder not in unreachable)

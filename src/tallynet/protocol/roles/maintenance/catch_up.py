@@ -11,7 +11,12 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.history import DECISIONS_PER_PAGE, HistoryPage, HistoryRequest
+from tallynet.protocol.messages.history import (
+    DECISIONS_PER_PAGE,
+    Decided,
+    HistoryPage,
+    HistoryRequest,
+)
 from tallynet.protocol.records.decision import Decision, Final
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
@@ -67,6 +72,9 @@ class CatchUp:
 
     def handle_request(self, sender: int, request: HistoryRequest) -> None:
         history = self._history
+        if request.proposal_hash == history.epoch.previous_hash:
+            self._outbox.send_message(sender, Decided(history.height, request.proposal_hash))
+            return
         self._page_times = {key: t for key, t in self._page_times.items() if self._clock.now < t}
         key = (sender, self._detector.get_session(sender), request.start_height)
         if key in self._page_times:
@@ -99,7 +107,10 @@ class CatchUp:
         self._outbox.count_mark(Mark.HISTORY_FETCHED)
         self._apply_decisions(self._buffered)
 
-    def check_timeouts(self, is_waiting: bool) -> None:
+    def postpone_request(self, time: float) -> None:
+        self._request_time = max(self._request_time, time)
+
+    def check_timeouts(self, is_waiting: bool, get_proposal_hash: Callable[[], bytes]) -> None:
         """`is_waiting`: this peer is not ready, its vote is not admitted, or its tree is broken."""
         next_time = self._clock.now + self._timing.heartbeat_interval_seconds
         self._gossip_time = min(self._gossip_time, next_time) if is_waiting else math.inf
@@ -114,7 +125,9 @@ class CatchUp:
             self._source, self._request_time, self._buffered = None, math.inf, []
         elif self._retries.should_transmit(self._next_height, source):
             last_final_round = self._history.last_final_round
-            request = HistoryRequest(self._history.height, self._next_height, last_final_round)
+            request = HistoryRequest(
+                self._history.height, self._next_height, last_final_round, get_proposal_hash()
+            )
             self._outbox.send_message(source, request)
 
     @property

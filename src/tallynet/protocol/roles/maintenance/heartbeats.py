@@ -99,6 +99,7 @@ class Heartbeats:
         self._outbox.send_message(sender, HeartbeatReply(epoch.height, heartbeat.node, fleet_count))
 
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
+        self._detector.end_round_trip(sender)
         served = self._nodes.get(reply.node)
         if served is None or sender != served.server:
             return
@@ -174,6 +175,7 @@ class Heartbeats:
         if server is None:
             self._set_fleet_count(served, count)
         else:
+            self._detector.start_round_trip(server)
             self._outbox.send_message(server, Heartbeat(self._history.height, served.node, count))
 
     def _set_fleet_count(self, served: _ServedNode, count: int) -> None:

@@ -14,6 +14,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
+from tallynet.protocol.messages.dispersal import LeadRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, CellState, check_entries
 from tallynet.protocol.records.serialization import encode_value
@@ -70,6 +71,11 @@ class LogRecovery:
             self._admissions = CellState(log.entries).admissions
             if self._highest_promise > self._read_state().promised and not self._is_aborted:
                 self._apply_request(Prepare(self._highest_promise, log.version))
+        elif log.version < self._newest_version:  # never so at an aborted height
+            # This holder has promised a later ballot, so only a leader can give it the log.
+            leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))
+            if leader is not None and self._retries.should_transmit(None, leader):
+                self._outbox.send_message(leader, LeadRequest(self._height))
         return self._admissions
 
     def handle_reply(self, sender: int, reply: CellLogReply) -> None:

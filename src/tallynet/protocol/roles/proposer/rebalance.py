@@ -8,8 +8,10 @@ from tallynet.protocol.placement.layout import build_layout
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.uplinks import Uplinks, decode_uplinks, encode_uplinks
 
-# The share of the peers that may have left, returned or corrected their uplink rate.
-MAX_DRIFT_PERCENT = 5
+# The share of the peers that may have left or returned. A live fleet misses some 5% in each round,
+# and other ones each time, which makes a drift of 10%.
+MAX_DRIFT_PERCENT = 15
+MAX_CORRECTION_PERCENT = 5  # the share whose corrected uplink rates may wait
 # Corrected uplink rates wait until the placement is one height old for each this many peers. In a
 # large fleet, some rate changes in every round.
 PEERS_PER_CORRECTION_DELAY = 2_500
@@ -28,7 +30,8 @@ def plan_rebalance(
     if (
         decision.is_rebalance
         or decision.leaving != epoch.layout.leaving
-        or 100 * (len(changed) + len(uplinks)) > MAX_DRIFT_PERCENT * peer_count
+        or 100 * len(changed) > MAX_DRIFT_PERCENT * peer_count
+        or 100 * len(uplinks) > MAX_CORRECTION_PERCENT * peer_count
         or (uplinks and age * PEERS_PER_CORRECTION_DELAY >= peer_count)
         or not build_layout(
             settings, placement, decision.reachable, decision.leaving

@@ -11,6 +11,7 @@ from tallynet.protocol.messages.reports import (
     CellUnreachable,
     ClosedSetLost,
     CloseRequest,
+    ClosingStage,
     Route,
     VoteLost,
 )
@@ -51,7 +52,7 @@ class Supervisor:
         self._routes: dict[int, Route] = {}  # by cell: to the last leader that could commit
         self._checksums: dict[int, int] = {}  # by closed cell
         self._leaderless_cells: set[int] = set()
-        self._should_close = False
+        self._stage = ClosingStage.OPEN
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
         self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
@@ -66,7 +67,7 @@ class Supervisor:
 
     @property
     def is_closing(self) -> bool:
-        return self._should_close or self._closed_time < math.inf
+        return self._stage is not ClosingStage.OPEN or self._closed_time < math.inf
 
     @property
     def has_quorum(self) -> bool:
@@ -211,19 +212,19 @@ class Supervisor:
 
     def _check_closing(self) -> None:
         now = self._clock.now
-        if self._should_close or self._find_shortfall():
+        if self._stage is ClosingStage.FORCED or self._find_shortfall():
             return
         self._quorum_time = min(self._quorum_time, now)
         is_waiting = len(self._reports) < len(self._cells) or any(
             report.is_waiting for report in self._reports.values()
         )
         if not is_waiting:
-            self._should_close = True
-        elif self._clock.check_deadline(
+            self._stage = ClosingStage.DRAINING
+        if self._closed_time == math.inf and self._clock.check_deadline(
             self._quorum_time + self._settings.straggler_timeout_seconds
         ):
             self._outbox.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
-            self._should_close = True
+            self._stage = ClosingStage.FORCED
 
     def _find_shortfall(self) -> str | None:
         return self._epoch.registry.find_shortfall(self.admitted, self._settings)
@@ -241,12 +242,12 @@ class Supervisor:
         if has_progress_changed:
             self._progress, self._progress_time = progress, self._clock.now
         for cell in self._cells:
-            request = CloseRequest(height, cell.index, self._should_close, progress)
+            request = CloseRequest(height, cell.index, self._stage, progress)
             if (recipient := self._router.select_recipient(request)) is None:
                 self._add_leaderless_cell(cell.index)
                 continue
-            is_needed = is_delayed or (self._should_close and cell.index not in self._checksums)
-            key = (cell.index, self._should_close)
+            is_needed = is_delayed or (self.is_closing and cell.index not in self._checksums)
+            key = (cell.index, self._stage)
             if is_needed and (
                 self._retries.should_transmit(key, recipient) or has_progress_changed
             ):
@@ -265,7 +266,7 @@ class Supervisor:
             reason = cause[1]
         elif self._closed_time < math.inf:
             reason = "the votes are being tallied and the result decided"
-        elif self._should_close:
+        elif self.is_closing:
             reason = f"cells that are still closing: {len(self._cells) - len(self._checksums)}"
         else:
             missing_count = len(self.reachable - self.admitted)

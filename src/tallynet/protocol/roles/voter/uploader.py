@@ -1,5 +1,6 @@
 """Hands this peer's vote to the peer that disperses it: a delegate, or this peer itself."""
 
+import itertools
 from collections.abc import Iterator
 
 from tallynet.protocol.chain.history import Epoch
@@ -12,7 +13,12 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
-from tallynet.protocol.placement.delegation import is_worth_batching, needs_delegate
+from tallynet.protocol.placement.delegation import (
+    is_replicated,
+    is_worth_batching,
+    iterate_delegates,
+    needs_delegate,
+)
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import get_uplink_kbps, has_low_bandwidth
 from tallynet.protocol.records.cell_log import VoteId
@@ -45,10 +51,17 @@ class Uploader:
         self._bases = bases
         self._delegate: int | None = None  # has been sent the vote
         self._upload_count = 0
+        self._upload_time = self._clock.now
+        self._layout = epoch.layout
 
     def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
         """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
-        delegate = self._detector.select_peer(self._iterate_delegates(slices))
+        if not self._upload_count:
+            self._upload_time = self._clock.now
+        # A second upload costs a second dispersal, so only one small vote is hedged.
+        is_hedged = self._upload_count <= 1 and is_replicated(max(map(len, slices)), self._cell)
+        candidates = self._iterate_delegates(is_worth_batching(slices))
+        delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
         if delegate == self._delegate:
             return
@@ -68,6 +81,10 @@ class Uploader:
         self._detector.delay_ping(delegate, ping_delay_seconds)
         self._upload_count += 1
 
+    def list_first_delegates(self) -> list[int]:
+        """Return the delegate of a small vote, and its standby."""
+        return list(itertools.islice(self._iterate_delegates(is_small=True), 2))
+
     def handle_dispersal_request(self, request: DispersalRequest) -> None:
         """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
         self._detector.adopt_suspicions(request.unreachable)
@@ -83,13 +100,12 @@ class Uploader:
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
 
-    def _iterate_delegates(self, slices: list[bytes]) -> Iterator[int]:
-        member = self._member
-        is_needed = needs_delegate(member, self._cell)
+    def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
             yield self._delegate
-        if member.index in self._disperser.delegates and (is_needed or is_worth_batching(slices)):
-            yield self._disperser.delegates[member.index]
-        if is_needed:
-            yield from self._cell.iterate_holders(member.index)
-        yield member.index
+        has_delegate = is_small and self._index in self._disperser.delegates
+        if needs_delegate(self._member, self._cell) or has_delegate:
+            delegates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+            is_needed = needs_delegate(self._member, self._cell)
+            yield from delegates if is_needed else itertools.islice(delegates, 2)
+        yield self._index

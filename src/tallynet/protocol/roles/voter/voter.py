@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.saved_vote import SavedVote, read_saved_vote
@@ -56,6 +57,9 @@ class Voter:
         self._get_measured_uplink = get_measured_uplink
         self._retries = detector.create_retries()
         self._is_answered = False
+        # The leader that answered last, its session, and until when it is not asked again.
+        self._answer: tuple[int, int, float] | None = None
+        self._absent = NO_PEERS  # according to the cell's leader
         self._is_synced = False
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = read_saved_vote(disk, epoch.round_number)
@@ -80,6 +84,7 @@ class Voter:
 
     def submit_vote(self, vote: Vote) -> VoteResult:
         if self._saved is None:
+            self._detector.adopt_suspicions(self._absent)
             self._save_vote(vote)
             self.check_timeouts()
         assert self._saved is not None
@@ -105,12 +110,19 @@ class Voter:
             return VoteState.CATCHING_UP
         return VoteState.ALREADY_VOTED
 
+    def set_absent_peers(self, absent: PeerSet) -> None:
+        self._absent = absent
+
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
             # It lets the peer answer a repeated request without the closed set.
             self._disk.write_row(Key(Table.ADMISSION, self._epoch.height), admission.vote_id)
             self._disk.request_sync()
         self._is_answered, self.admitted_id = True, admission.vote_id
+        if not admission.is_backup:
+            reminder_time = self._clock.now + self._timing.reminder_interval_seconds
+            self._answer = (sender, self._detector.get_session(sender), reminder_time)
+            self._retries = self._detector.create_retries()
         self._outbox.notify_progress()
         if self._saved and admission.vote_id not in (None, get_vote_id(self._saved.digest)):
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
@@ -134,12 +146,13 @@ class Voter:
                 self._saved = None  # it may have caused the abort; the client can submit it again
                 return
             self._save_vote(Vote(vector, digest))
+        if self._is_quiet():
+            return
         self._clock.schedule_tick()
         vote_id = get_vote_id(self._saved.digest)
-        # An admitted voter keeps asking, slowly: that is what makes a new leader take over.
         leader = self._detector.select_peer(self._cell.iterate_leaders(height))
         if leader is not None and self._retries.should_transmit(
-            None, leader, self._get_retry_delay()
+            None, leader, self._timing.admission_retry_delay_seconds
         ):
             self._outbox.send_message(
                 leader, AdmitRequest(height, vote_id, self._get_measured_uplink())
@@ -147,10 +160,13 @@ class Voter:
         if self._should_disperse and not self._is_answered:
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
 
-    def _get_retry_delay(self) -> float:
-        if self._is_answered:
-            return self._timing.max_retry_delay_seconds
-        return self._timing.admission_retry_delay_seconds
+    def _is_quiet(self) -> bool:
+        """An answered voter asks again only rarely, in case no other peer wakes a new leader."""
+        if self._answer is None:
+            return False
+        leader, session, reminder_time = self._answer
+        is_connected = self._detector.get_session(leader) == session
+        return is_connected and not self._clock.check_deadline(reminder_time)
 
     def _save_vote(self, vote: Vote) -> None:
         slices = self._codec.encode_slices(vote.vector, self._cell.slice_count)

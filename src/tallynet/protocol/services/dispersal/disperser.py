@@ -1,9 +1,16 @@
-"""Adds parity to votes, and sends one fragment of each to each holder of the cell."""
+"""Adds parity to votes, and sends one fragment of each to each holder of the cell.
+
+The fragment of an absent holder also goes to a substitute, and each slice to its standby. When a
+whole cell votes at once, votes are batched instead, and standbys get nothing: the links are busy,
+and the round is too short for a loss to be likely.
+"""
 
 import math
-from collections import deque
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import lru_cache
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.vote_slices import decode_vote
 from tallynet.protocol.environment.detector import FailureDetector
@@ -17,8 +24,12 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
-from tallynet.protocol.placement.delegation import assign_delegates, is_worth_batching
-from tallynet.protocol.placement.layout import HEIGHTS_PER_ROTATION, Cell
+from tallynet.protocol.placement.delegation import (
+    get_delegates,
+    is_replicated,
+    is_worth_batching,
+)
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -42,10 +53,29 @@ PACKET_OVERHEAD_BYTES = 100
 INITIAL_WINDOW_BYTES = 14_600
 
 
-@dataclass
+@dataclass(eq=False)
 class _Dispersal:
+    voter: int
     vote_id: VoteId
     fragments: list[bytes]
+    queued_count: int = 0
+    sent_time: float = -math.inf  # when its last fragment has left the uplink, by the hint
+    copies: set[tuple[int, int]] = field(default_factory=set)  # (fragment index, other holder)
+
+
+# By holder, in the order of sending: the fragments, by index, that it gets in one message.
+_Queue = dict[int, list[tuple[_Dispersal, int]]]
+
+
+@lru_cache(maxsize=2)
+def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
+    """Return each (slice index, holder) by which every slice is on two holders that are present."""
+    return [
+        (index, holder)
+        for index in range(cell.slice_count)
+        for holder in cell.list_slice_holders(index, absent)
+        if holder != cell.holders[index]
+    ]
 
 
 class Disperser:
@@ -57,15 +87,15 @@ class Disperser:
         cell: Cell,
         codec: VectorCodec,
         bases: UploadBases,
+        on_vote: Callable[[int, VoteId, list[bytes]], None],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
-        # The heights of a rotation have the same leaders, and so share one cached assignment.
-        rotation_start = epoch.height - epoch.height % HEIGHTS_PER_ROTATION
-        self.delegates = assign_delegates(epoch.layout, cell, rotation_start)
+        self.delegates = get_delegates(epoch.layout, cell, epoch.height)
+        self._on_vote = on_vote
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
@@ -76,22 +106,39 @@ class Disperser:
             for voter in (self._index, *self.delegates)
             if self.delegates.get(voter, voter) == self._index and voter in epoch.layout.reachable
         }
-        self._batch: dict[int, _Dispersal] = {}  # by voter; not queued yet
-        self._batch_time = math.inf
-        self._queue: deque[tuple[int, list[Fragment]]] = deque()  # with the holder of each
+        self._absent = NO_PEERS  # according to the cell's leader
+        self._burst_end_time = math.inf  # finite once a vote of the cell has been seen
+        self._batch: list[_Dispersal] = []  # not queued yet
+        self._queue: _Queue = {}
+        self._replica_queue: _Queue = {}  # an admission does not wait for it
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
 
-    def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
-        dispersal = _Dispersal(vote_id, encode_fragments(slices, len(self._cell.holders)))
-        self._dispersals[voter] = self._batch[voter] = dispersal
-        self._expected_voters.discard(voter)
-        should_wait = self._expected_voters and is_worth_batching(slices)
-        delay = self._timing.dispersal_delay_seconds if should_wait else 0
-        self._batch_time = min(self._batch_time, self._clock.now + delay)
-        self.check_timeouts()
+    @property
+    def is_idle(self) -> bool:
+        return (
+            not (self._batch or self._queue or self._replica_queue)
+            and self._clock.now >= self._idle_time
+        )
 
-    def has_been_idle(self, seconds: float) -> bool:
-        return not (self._batch or self._queue) and self._clock.now >= self._idle_time + seconds
+    def set_absent_peers(self, absent: PeerSet) -> None:
+        self._absent = absent
+
+    def record_voting(self) -> None:
+        """Note that some voter of the cell has voted."""
+        if self._burst_end_time == math.inf:
+            self._burst_end_time = self._clock.now + self._timing.burst_window_seconds
+
+    def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
+        self.record_voting()
+        if voter != self._index:  # its own vote is on its disk, and has not been checked
+            self._on_vote(voter, vote_id, slices)
+        dispersal = _Dispersal(voter, vote_id, encode_fragments(slices, len(self._cell.holders)))
+        self._dispersals[voter] = dispersal
+        self._batch.append(dispersal)
+        self._expected_voters.discard(voter)
+        if not (self._expected_voters and is_worth_batching(slices)):
+            self._queue_batch()
+        self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if sender not in self._cell.voters or len(upload.slices) != self._cell.slice_count:
@@ -125,50 +172,66 @@ class Disperser:
             self._outbox.send_message(sender, UploadRequest(self._epoch.height))
             return
         self._detector.adopt_suspicions(request.unreachable)
-        # A fragment that may still be in transit to its own holder is not sent again.
-        is_settled = self.has_been_idle(self._timing.pull_delay_seconds)
+        # A fragment that may still be in transit is not sent again.
+        is_settled = not (dispersal.queued_count or dispersal in self._batch) and (
+            self._clock.now >= dispersal.sent_time + self._timing.pull_delay_seconds
+        )
         for fragment_index, holder in request.placements.items():
             if fragment_index >= len(holders) or holder not in self._cell.rule.members:
                 raise RemoteProtocolError(
                     f"fragment_index {fragment_index} or holder {holder} is not in the cell"
                 )
-            is_redirected = holder != holders[fragment_index]
-            if is_redirected or is_settled:
-                fragment = Fragment(
-                    request.voter,
-                    request.vote_id,
-                    fragment_index,
-                    dispersal.fragments[fragment_index],
-                )
-                self._queue.append((holder, [fragment]))
-                self._outbox.count_mark(
-                    Mark.FRAGMENT_REDIRECTED if is_redirected else Mark.FRAGMENT_SENT_AGAIN
-                )
+            if holder != holders[fragment_index] and self._queue_copy(
+                dispersal, fragment_index, holder
+            ):
+                self._outbox.count_mark(Mark.FRAGMENT_REDIRECTED)
+            elif is_settled:
+                self._outbox.count_mark(Mark.FRAGMENT_SENT_AGAIN)
+                self._queue_fragment(dispersal, fragment_index, holder)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
-        if self._batch and self._clock.check_deadline(self._batch_time):
-            batch, self._batch, self._batch_time = self._batch.items(), {}, math.inf
-            for fragment_index, holder in enumerate(self._cell.holders):
-                fragments = [
-                    Fragment(v, d.vote_id, fragment_index, d.fragments[fragment_index])
-                    for v, d in batch
-                ]
-                self._queue.append((holder, fragments))
-                if holder in self._detector.suspected:
-                    self._copy_to_substitute(fragment_index, fragments)
-        if self._queue:
+        if self._batch and self._clock.check_deadline(self._burst_end_time):
+            self._queue_batch()
+        if self._queue or self._replica_queue:
             self._send_fragments()
 
-    def _copy_to_substitute(self, fragment_index: int, fragments: list[Fragment]) -> None:
-        """The substitute executor of the COUNT task then does not have to restore the slice."""
-        is_small = is_worth_batching([fragment.data for fragment in fragments])
-        if fragment_index < self._cell.slice_count and is_small:
-            for peer in self._cell.iterate_fragment_holders(fragment_index):
-                if peer not in self._detector.suspected:
-                    self._outbox.count_mark(Mark.FRAGMENT_REDIRECTED)
-                    self._queue.append((peer, fragments))
-                    return
+    def _queue_batch(self) -> None:
+        cell, batch, self._batch = self._cell, self._batch, []
+        absent = (self._absent | self._detector.suspected) & cell.rule.members
+        copies = []
+        if absent and 2 * len(absent) < len(cell.holders):  # otherwise the cell admits nothing
+            assigned = cell.assign_fragments(absent).items()
+            copies = [
+                (index, holder) for index, holder in assigned if cell.holders[index] in absent
+            ]
+        replicas = []
+        if self._clock.now > self._burst_end_time + self._timing.tick_interval_seconds:
+            replicas = _list_replicas(cell, absent)
+        for dispersal in batch:
+            for fragment_index, holder in enumerate(cell.holders):
+                self._queue_fragment(dispersal, fragment_index, holder)
+            for fragment_index, holder in copies:
+                self._queue_copy(dispersal, fragment_index, holder)
+            if is_replicated(len(dispersal.fragments[-1]), cell):
+                for fragment_index, holder in replicas:
+                    self._queue_copy(dispersal, fragment_index, holder, is_replica=True)
+
+    def _queue_copy(
+        self, dispersal: _Dispersal, fragment_index: int, holder: int, is_replica: bool = False
+    ) -> bool:
+        """Queue a fragment for another holder than its own. Return False if that has been done."""
+        if is_new := (fragment_index, holder) not in dispersal.copies:
+            dispersal.copies.add((fragment_index, holder))
+            self._queue_fragment(dispersal, fragment_index, holder, is_replica)
+        return is_new
+
+    def _queue_fragment(
+        self, dispersal: _Dispersal, fragment_index: int, holder: int, is_replica: bool = False
+    ) -> None:
+        dispersal.queued_count += 1
+        queue = self._replica_queue if is_replica else self._queue
+        queue.setdefault(holder, []).append((dispersal, fragment_index))
 
     def _send_fragments(self) -> None:
         now = self._clock.now
@@ -176,13 +239,21 @@ class Disperser:
         # A measurement of `MAX_KBPS` is only a lower bound.
         seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
         burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
-        if is_worth_batching([fragment.data for fragment in self._queue[0][1]]):
+        if is_worth_batching(
+            [d.fragments[i] for d, i in next(iter((self._queue or self._replica_queue).values()))]
+        ):
             burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
         self._idle_time = max(self._idle_time, now)
-        while self._queue and self._idle_time < now + burst_seconds:
-            holder, fragments = self._queue.popleft()
+        while (
+            queue := self._queue or self._replica_queue
+        ) and self._idle_time < now + burst_seconds:
+            items = queue.pop(holder := next(iter(queue)))
+            fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
             self._outbox.send_message(holder, StoreFragments(self._epoch.height, fragments))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
             self._idle_time += min(byte_count, INITIAL_WINDOW_BYTES) * seconds_per_byte
-        if self._queue:
+            for dispersal, _ in items:
+                dispersal.queued_count -= 1
+                dispersal.sent_time = self._idle_time
+        if queue:
             self._clock.schedule_check(self._idle_time - burst_seconds / 2)

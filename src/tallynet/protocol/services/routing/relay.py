@@ -4,6 +4,7 @@ A node of the tree is served by its owner or, if the owner is suspected, by a su
 are sets, so merging one twice or along two paths is harmless.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -27,6 +28,7 @@ PARTIAL_REPLY_DELAY_SECONDS = 0.04
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
 PROGRESS_REPLY_DELAY_SECONDS = 1.0
+CHUNKS_PER_TIMEOUT = 5
 
 
 @dataclass
@@ -44,14 +46,16 @@ class _Broadcast:
     unreachable: PeerSet = NO_PEERS
     lacking_labels: PeerSet = NO_PEERS
     taking_over: PeerSet = NO_PEERS
+    start_time: float = 0.0
     expiry: float = 0.0
-    source: int = 0  # of the last chunk
+    source: int = 0  # of the request or the last chunk
     transfer_time: float = -math.inf  # when a chunk last reached this node or a child
     reply_time: float = math.inf  # finite while there are replies to pass on
     servers: dict[int, int] = field(default_factory=dict)  # by child node
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
     # Children that probably have the proposal. They get chunks only after a reply that lacks some.
     withheld_nodes: set[int] = field(default_factory=set)
+    bypassed_nodes: set[int] = field(default_factory=set)  # children that this peer serves itself
 
     @property
     def ballot(self) -> Ballot:
@@ -101,13 +105,34 @@ class Relay:
         self._start_node(ROOT_NODE, chunks, poll_number, unreachable, handle_reply)
 
     def list_downstream_peers(self) -> list[int]:
-        """Return the peers that this one must tell when the decision is chosen."""
+        """Return the peers that this one must tell when the decision is chosen.
+
+        Each peer is told by two others, so neither a lost relay nor a lost packet delays it.
+        """
         own_node = self._layout.get_node(self._index)
         children = () if own_node is None else self._layout.get_child_nodes(own_node)
         servers = {child: self._layout.ranked[child] for child in children}
         for broadcast in self._broadcasts.values():
             servers |= broadcast.servers
-        return [peer for peer in dict.fromkeys(servers.values()) if peer != self._index]
+        standby_children = () if own_node is None else self._layout.list_standby_children(own_node)
+        peers = [*servers.values(), *(self._layout.ranked[child] for child in standby_children)]
+        return [peer for peer in dict.fromkeys(peers) if peer != self._index]
+
+    def has_proposal(self) -> bool:
+        """Return whether at least the start of a proposal has arrived."""
+        return any(broadcast.is_accept for broadcast in self._broadcasts.values())
+
+    def get_transfer_deadline(self) -> float:
+        """Return until when the proposal that is arriving in chunks is worth waiting for."""
+        times = [
+            broadcast.transfer_time
+            for broadcast in self._broadcasts.values()
+            if not (broadcast.chunks.is_complete or broadcast.source in self._detector.suspected)
+        ]
+        # Fetching repeats the whole transfer, so a long one is awaited for longer.
+        tail_count = max((item.chunks.tail_count for item in self._broadcasts.values()), default=0)
+        timeout = self._detector.hedge_timeout_seconds * (1 + tail_count / CHUNKS_PER_TIMEOUT) / 2
+        return max(times, default=-math.inf) + timeout
 
     def handle_request(self, sender: int, message: RelayRequest) -> None:
         node, request = message.node, message.request
@@ -125,6 +150,7 @@ class Relay:
                 return  # another ballot would waste the transfer; the sender repeats its request
             chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
             self._start_node(node, chunks, message.poll_number, message.unreachable, send_reply)
+            self._broadcasts[node].source = sender
         elif position == current.position:
             current.send_reply = send_reply
             current.expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -175,7 +201,10 @@ class Relay:
                 self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
             broadcast.lacking_labels |= message.lacking_labels
             broadcast.taking_over |= message.taking_over
-            self._merge_reply(broadcast, message.node, message.reply, message.is_complete)
+            is_complete = message.is_complete and not self._bypass_server(
+                broadcast, sender, message
+            )
+            self._merge_reply(broadcast, message.node, message.reply, is_complete)
 
     def check_timeouts(self) -> None:
         for broadcast in list(self._broadcasts.values()):
@@ -185,6 +214,19 @@ class Relay:
                 self._forward_request(broadcast)
             if self._clock.check_deadline(broadcast.reply_time):
                 self._pass_on_replies(broadcast)
+
+    def _bypass_server(self, broadcast: _Broadcast, sender: int, reply: RelayReply) -> bool:
+        """Serve a child node here if its server missed most of its children: it may lack links."""
+        layout = self._layout
+        if sender == self._index or broadcast.node not in (ROOT_NODE, layout.get_node(self._index)):
+            return False
+        peers = PeerSet.from_indices(layout.ranked[n] for n in layout.get_child_nodes(reply.node))
+        if 2 * len((peers & reply.unreachable) - broadcast.shared_suspicions) <= len(peers):
+            return False
+        self._outbox.count_mark(Mark.RELAY_BYPASSED)
+        broadcast.bypassed_nodes.add(reply.node)
+        self._clock.schedule_check(self._clock.now)
+        return True
 
     def _postpone_requests(self, peer: int) -> None:
         """Requests to `peer` and its replies queue behind the chunks of the other nodes."""
@@ -223,6 +265,9 @@ class Relay:
         if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
             broadcast.chunks, broadcast.withheld_nodes = accepted_chunks, set(pending_nodes)
         broadcast.shared_suspicions = suspicions
+        broadcast.start_time = self._clock.now
+        if not broadcast.chunks.is_complete:
+            broadcast.transfer_time = self._clock.now
         broadcast.expiry = self._clock.now + self._timing.demand_lease_seconds
         self._detector.adopt_suspicions(suspicions)
         if node == self._layout.get_node(self._index):
@@ -261,7 +306,7 @@ class Relay:
         # An Accept carries the labels, and can take seconds to reach a whole subtree.
         delay = self._timing.proposal_retry_delay_seconds if broadcast.is_accept else None
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
-            server = self._detector.select_peer(self._layout.iterate_node_candidates(child))
+            server = self._select_server(broadcast, child)
             if server is None:
                 broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
@@ -283,6 +328,20 @@ class Relay:
                 )
                 self._outbox.send_message(server, message)
                 self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
+
+    def _select_server(self, broadcast: _Broadcast, child: int) -> int | None:
+        """Probe the server of a large subtree, which the quorum may need, until it has answered.
+
+        Later probes would wait behind the chunks.
+        """
+        if child in broadcast.bypassed_nodes:
+            return self._index
+        layout, server = self._layout, broadcast.servers.get(child)
+        candidates = layout.iterate_node_candidates(child)
+        if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
+            return self._detector.select_peer(itertools.chain([server], candidates))
+        is_large = broadcast.node == ROOT_NODE and bool(layout.get_child_nodes(child))
+        return self._detector.select_peer(candidates, broadcast.start_time if is_large else None)
 
     def _send_chunks(self, broadcast: _Broadcast, child: int, server: int, start: int) -> None:
         if child in broadcast.withheld_nodes:

@@ -82,13 +82,17 @@ class Router:
             return self._layout.iterate_proposers(self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))
 
-    def select_recipient(self, message: CellReport | CloseRequest) -> int | None:
+    def select_recipient(
+        self, message: CellReport | CloseRequest, wait_start: float | None = None
+    ) -> int | None:
         detector, hop_count = self._detector, len(message.route) + 1
         if isinstance(message, CloseRequest):
             level = self.top_level - hop_count
             return detector.select_peer(self.iterate_candidates(level, message.cell_index))
         candidates = self.iterate_candidates(hop_count, message.cell_index)
-        return detector.select_peer(peer for peer in candidates if peer not in message.skipped)
+        return detector.select_peer(
+            (peer for peer in candidates if peer not in message.skipped), wait_start
+        )
 
     def forward_message(self, route: Route, message: CellReport | CloseRequest) -> None:
         if message.cell_index >= len(self._layout.cells):

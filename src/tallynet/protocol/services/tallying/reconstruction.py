@@ -1,7 +1,7 @@
 """Recreates fragments whose holder is gone.
 
 All requests for one vote go to one peer, so a vote is rebuilt once however many of its fragments
-are missing. That peer is the voter if it is reachable, since it has the whole vote.
+are missing. That peer is the vote's delegate or its voter if possible, since they have all of it.
 
 One peer's failure to rebuild a vote proves a loss only if a quorum of the holders answered it.
 Otherwise it refuses, and the requester turns to the next holder.
@@ -10,6 +10,7 @@ Otherwise it refuses, and the requester turns to the next holder.
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
@@ -29,13 +30,21 @@ from tallynet.protocol.messages.tallying import (
     RestoreReply,
     RestoreRequest,
 )
-from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.delegation import (
+    MAX_BATCHED_SLICE_BYTES,
+    get_delegates,
+    iterate_delegates,
+    needs_delegate,
+)
+from tallynet.protocol.placement.layout import Cell, rotate_items
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
+
+SPARE_FRAGMENT_COUNT = 4
 
 
 @dataclass
@@ -51,6 +60,7 @@ class Rebuild:
     resume_time: float = 0.0
     fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
     answered: set[int] = field(default_factory=set)
+    request_times: dict[int, float] = field(default_factory=dict)  # by holder
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
@@ -76,6 +86,8 @@ class FragmentReconstruction:
         self._codec = codec
         self._retries = detector.create_retries()
         self._sources: dict[int, int] = {}  # by voter: the peer that was asked last
+        self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
+        self._dispersed: dict[tuple[int, VoteId | None], list[bytes]] = {}  # by (voter, vote id)
         self._refusers: set[int] = set()
         self._restart_time = math.inf  # when to ask them again, if no other source is left
         self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
@@ -84,18 +96,22 @@ class FragmentReconstruction:
     def is_finished(self) -> bool:
         return all(rebuild.vote is not None for rebuild in self._rebuilds.values())
 
+    def add_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
+        """Keep a vote that this peer disperses, so that it need not be rebuilt."""
+        self._dispersed[voter, vote_id] = slices
+
     def request_fragment(
         self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
     ) -> None:
         """Have the fragment added to the store. Repeat the call on every tick until it is."""
         cell = self._store.get_voter_cell(voter)
-        candidates = itertools.chain(
-            cell.iterate_holders(voter), self._store.iterate_repairers(cell)
-        )
-        holders = (peer for peer in candidates if peer not in self._refusers)
         current = self._sources.get(voter)
+        request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
         source = self._detector.select_substitute(
-            itertools.chain([voter], holders), None if current in self._refusers else current
+            self._iterate_sources(cell, voter, vote_id),
+            None if current in self._refusers else current,
+            # No round waits for a fragment of an earlier height, so that is not worth a hedge.
+            request_time if self._epoch.height == self._store.current_height else None,
         )
         if source is None:
             self._report_exhausted_sources(voter)
@@ -119,7 +135,9 @@ class FragmentReconstruction:
                 voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
             )
             self._rebuilds[voter, vote_id] = rebuild
-            if voter == self._index and vote_id is not None:
+            if vote_id is not None and (slices := self._dispersed.get((voter, vote_id))):
+                rebuild.vote = (vote_id, slices)
+            elif voter == self._index and vote_id is not None:
                 saved = read_saved_vote(self._disk, self._epoch.round_number)
                 if (
                     saved is not None
@@ -164,12 +182,32 @@ class FragmentReconstruction:
                     rebuild.contributors.add(sender)
             self._decode_vote(rebuild)
             self._answer_requests(rebuild)
+            if sender not in rebuild.contributors:  # another holder is asked in its place
+                self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
         now = self._clock.now
         self._rebuilds = {key: item for key, item in self._rebuilds.items() if now < item.expiry}
         for rebuild in self._rebuilds.values():
             self._request_fragments(rebuild)
+
+    def _iterate_sources(self, cell: Cell, voter: int, vote_id: VoteId) -> Iterator[int]:
+        """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
+        epoch, member = self._epoch, self._epoch.registry.members[voter]
+        delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
+        candidates = itertools.chain(delegates, self._store.iterate_repairers(cell))
+        holders = (peer for peer in candidates if peer not in self._refusers)
+        is_small = self._store.estimate_fragment_bytes(voter, vote_id) <= MAX_BATCHED_SLICE_BYTES
+        has_delegate = is_small and voter in get_delegates(epoch.layout, cell, epoch.height)
+        # A delegate keeps its votes in memory only, until the height ends.
+        if epoch.height == self._store.current_height and (
+            has_delegate or needs_delegate(member, cell)
+        ):
+            yield from itertools.islice(holders, 1)
+        if member.accepts_inbound or voter == self._index:
+            yield voter
+        yield from holders
+        yield voter  # an outbound-only one may be connected
 
     def _report_exhausted_sources(self, voter: int) -> None:
         """Every reachable holder has refused. Ask them again later, as others may return."""
@@ -189,13 +227,11 @@ class FragmentReconstruction:
         request = FragmentsRequest(
             self._store.current_height, height, rebuild.voter, rebuild.vote_id
         )
-        for sources in (rebuild.cell.holders, self._store.iterate_repairers(rebuild.cell)):
-            pending = [
-                peer
-                for peer in dict.fromkeys(sources)
-                if peer not in rebuild.answered and self._detector.watch_peer(peer)
-            ]
+        holders = rotate_items(rebuild.cell.holders, rebuild.voter)
+        for sources in (holders, self._store.iterate_repairers(rebuild.cell)):
+            pending = self._select_holders(rebuild, sources)
             for peer in pending:
+                rebuild.request_times.setdefault(peer, self._clock.now)
                 if rebuild.retries.should_transmit(
                     peer, peer, self._timing.bulk_retry_delay_seconds
                 ):
@@ -206,6 +242,23 @@ class FragmentReconstruction:
                 self._clock.schedule_tick()
                 return
         self._handle_failure(rebuild)
+
+    def _select_holders(self, rebuild: Rebuild, sources: Iterable[int]) -> list[int]:
+        """Return those to ask: as many as are needed and a few more, and one for each late one."""
+        needed_count = rebuild.cell.slice_count + SPARE_FRAGMENT_COUNT
+        needed_count -= max(map(len, rebuild.fragments.values()), default=0)
+        needed_count, pending = max(needed_count, SPARE_FRAGMENT_COUNT), []
+        for peer in dict.fromkeys(sources):
+            if peer not in rebuild.answered and self._detector.watch_peer(peer):
+                pending.append(peer)
+                request_time = rebuild.request_times.get(peer, self._clock.now)
+                if not self._clock.check_deadline(
+                    request_time + self._detector.hedge_timeout_seconds
+                ):
+                    needed_count -= 1
+                if not needed_count:
+                    break
+        return pending
 
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""

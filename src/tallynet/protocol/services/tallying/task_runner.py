@@ -98,6 +98,15 @@ class TaskRunner:
         job = self._jobs.get(task)
         return None if job is None else job.output
 
+    def start_counting(self, cell_index: int, slice_index: int) -> None:
+        """Count the slice once the cell has closed, and push the output to its consumers."""
+        if (task := Task(0, cell_index, slice_index)) not in self._jobs:
+            for consumer, _ in self._graph.list_consumers(task):
+                if self._graph.get_kind(consumer) is TaskKind.LABEL:
+                    ((consumer, _),) = self._graph.list_consumers(consumer)
+                self._outbox.open_connection(self._get_owner(consumer))
+            self._get_job(task)
+
     def prepare_counting(self) -> None:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
         for job in self._counting_jobs:
@@ -215,7 +224,9 @@ class TaskRunner:
         height, unreachable = self._epoch.height, job.unreachable
         if job.is_substitute_allowed:
             candidates = self._graph.iterate_executors(edge.task, height)
-            executor = self._detector.select_substitute(candidates, job.executors.get(edge))
+            executor = self._detector.select_substitute(
+                candidates, job.executors.get(edge), job.demand_start if self._is_current else None
+            )
             job.executors[edge] = executor = self._index if executor is None else executor
         elif not self._detector.watch_peer(executor := self._get_owner(edge.task)):
             return
@@ -245,7 +256,7 @@ class TaskRunner:
                 job.missing_votes = list(closed_set.items())
                 # A vote is admitted before its last fragments arrive, so those get some time.
                 job.demand_start = min(
-                    job.demand_start, self._clock.now + self._timing.pull_delay_seconds
+                    job.demand_start, self._clock.now + self._detector.hedge_timeout_seconds
                 )
                 job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
                 is_demanded = self._clock.now >= job.demand_start
@@ -329,10 +340,17 @@ class TaskRunner:
             self._clock.schedule_check(self._clock.now)  # for the proposer
         elif self._is_current:
             for consumer, edge in self._graph.list_consumers(job.task):
-                executors = self._graph.iterate_executors(consumer, self._epoch.height)
-                if (executor := self._detector.select_peer(executors)) is not None:
+                for executor in self._list_recipients(consumer):
                     job.subscribers[executor, edge] = 0
         self._publish_output(job)
+
+    def _list_recipients(self, consumer: Task) -> list[int]:
+        """A suspicion may be stale, so the owner gets the input even if a substitute does."""
+        if self._graph.get_kind(consumer) is TaskKind.LABEL:
+            return [self._index]
+        executors = self._graph.iterate_executors(consumer, self._epoch.height)
+        executor, owner = self._detector.select_peer(executors), self._get_owner(consumer)
+        return [owner] if executor is None or executor == owner else [executor, owner]
 
     def _publish_output(self, job: _Job) -> None:
         if job.output is None:

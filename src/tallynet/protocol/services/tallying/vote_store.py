@@ -88,6 +88,13 @@ class VoteStore:
         data_by_index = self.fragments.get((voter, vote_id))
         return None if data_by_index is None else data_by_index.get(fragment_index)
 
+    def estimate_fragment_bytes(self, voter: int, vote_id: VoteId) -> int:
+        """Return the size of a stored fragment of the vote, else of another vote, else 0."""
+        data_by_index = self.fragments.get((voter, vote_id)) or next(
+            iter(self.fragments.values()), {}
+        )
+        return len(next(iter(data_by_index.values()), b""))
+
     def add_fragments(self, fragments: list[Fragment]) -> None:
         """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
         cell = None

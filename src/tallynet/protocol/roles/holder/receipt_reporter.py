@@ -1,0 +1,78 @@
+"""Tells the cell's leader which fragments this holder has fsynced.
+
+The leader asks once for each batch of votes, so it gets one small message from each holder for the
+batch. Only the last votes of the cell are reported unasked, since the round waits for them.
+"""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import Fragment, Receipt, ReceiptRequest, Receipts
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import VoteId, combine_vote_ids
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+# One vote that TCP is retransmitting to this holder must not delay the receipts of the others.
+MAX_AWAITED_VOTE_COUNT = 1
+
+_FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
+
+
+class ReceiptReporter:
+    def __init__(self, environment: Environment, disk: Disk, cell: Cell, store: VoteStore) -> None:
+        self._outbox = environment.outbox
+        self._disk = disk
+        self._store = store
+        self._height = store.epoch.height
+        self._awaited = set(cell.voters).difference(voter for voter, _ in store.fragments)
+        self._absent = set(cell.voters - store.epoch.layout.reachable)
+        self._unreported: dict[_FragmentKey, None] = {}
+
+    @property
+    def awaited_count(self) -> int:
+        """The number of voters that are present, and of whose votes this holder knows nothing."""
+        return len(self._awaited) - len(self._awaited & self._absent)
+
+    def set_absent_peers(self, absent: PeerSet) -> None:
+        self._absent = set(absent)
+
+    def add_fragments(self, fragments: list[Fragment]) -> None:
+        for voter, vote_id, fragment_index, _ in fragments:
+            self._awaited.discard(voter)
+            self._unreported[voter, vote_id, fragment_index] = None
+
+    def discard_votes(self, admitted: Container[int]) -> None:
+        self._awaited = {voter for voter in self._awaited if voter not in admitted}
+        self._unreported = {key: None for key in self._unreported if key[0] not in admitted}
+
+    def handle_request(self, sender: int, request: ReceiptRequest) -> None:
+        voters, fragments = set(request.voters), self._store.fragments
+        keys = [
+            (*vote, index) for vote in fragments if vote[0] in voters for index in fragments[vote]
+        ]
+        self._send_receipts(sender, keys, request.is_compact)
+
+    def report_last_votes(self, leader: int) -> bool:
+        """Return whether anything was reported."""
+        if is_due := bool(self._unreported) and self.awaited_count <= MAX_AWAITED_VOTE_COUNT:
+            self._send_receipts(leader, list(self._unreported), is_compact=False)
+        return is_due
+
+    def _send_receipts(self, leader: int, keys: Iterable[_FragmentKey], is_compact: bool) -> None:
+        groups: dict[object, list[_FragmentKey]] = defaultdict(list)
+        for key in keys:
+            self._unreported.pop(key, None)
+            groups[key[2] if is_compact else key].append(key)
+        receipts = [
+            Receipt(
+                group[0][2], [key[0] for key in group], combine_vote_ids([key[1] for key in group])
+            )
+            for group in groups.values()
+        ]
+        self._store.save_fragments()
+        self._disk.call_after_sync(
+            lambda: self._outbox.send_message(leader, Receipts(self._height, receipts))
+        )

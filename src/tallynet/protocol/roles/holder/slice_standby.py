@@ -1,0 +1,131 @@
+"""Keeps this holder able to count its slices at once when the cell closes.
+
+Each slice has a holder that counts it and a standby, which are its first two holders that are
+present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
+other one, and counts the slice too if that one is overdue. See journal/hedges.md.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.placement.delegation import is_replicated
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.services.tallying.height_states import HeightState
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+# With more holders absent, the cell may be in a minority. The proposer then decides what is redone.
+MAX_ABSENT_PERCENT = 35
+# The standby starts probing when at most this share of the votes is still to come.
+FINAL_VOTES_PERCENT = 15
+# It does so only if it lacks at most this share of its slice; otherwise it would save no time.
+MAX_GAP_PERCENT = 25
+
+
+@dataclass
+class _Duty:
+    executor: int  # this peer, or the holder for which it stands by
+    gap_times: dict[tuple[int, VoteId], float] = field(default_factory=dict)  # since when missed
+
+
+class SliceStandby:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        cell: Cell,
+        store: VoteStore,
+        state: HeightState,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._cell = cell
+        self._store = store
+        self._runner = state.runner
+        self._reconstruction = state.reconstruction
+        self._admissions: Admissions = {}
+        self._duties: dict[int, _Duty] | None = None  # by slice index; None until they are needed
+        self._absent = NO_PEERS
+        self._activity_time = self._closed_time = math.inf
+
+    def set_absent_peers(self, absent: PeerSet) -> None:
+        if (absent := absent & self._cell.rule.members) != self._absent:
+            self._absent = absent
+            self._assign_duties()
+
+    def set_admissions(self, admissions: Admissions) -> None:
+        self._admissions, self._activity_time = admissions, self._clock.now
+        if self._duties is None:
+            self._assign_duties()
+        self._find_gaps()
+
+    def check_timeouts(self, awaited_count: int) -> None:
+        if self._store.get_closed_set(self._cell.index) is not None:
+            self._closed_time = min(self._closed_time, self._clock.now)
+        # By then the executor has sent its output, or the consumer has found that it is overdue.
+        if (
+            not self._duties
+            or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
+        ):
+            return
+        is_ending = 100 * awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
+        for slice_index, duty in self._duties.items():
+            self._fill_gaps(slice_index, duty)
+            if duty.executor == self._index or (is_ending and self._is_executor_overdue(duty)):
+                self._runner.start_counting(self._cell.index, slice_index)
+
+    def _assign_duties(self) -> None:
+        cell, previous = self._cell, self._duties or {}
+        self._duties = {}
+        if 100 * len(self._absent) > MAX_ABSENT_PERCENT * len(cell.holders):
+            return
+        for slice_index in range(cell.slice_count):
+            if self._index in (holders := cell.list_slice_holders(slice_index, self._absent)):
+                duty = self._duties[slice_index] = previous.get(slice_index, _Duty(holders[0]))
+                duty.executor = holders[0]
+        self._find_gaps()
+
+    def _find_gaps(self) -> None:
+        now = self._clock.now
+        for slice_index, duty in (self._duties or {}).items():
+            duty.gap_times = {
+                vote: duty.gap_times.get(vote, now)
+                for vote in self._admissions.items()
+                if self._store.get_fragment(*vote, slice_index) is None
+            }
+            self._clock.schedule_check(now)
+
+    def _fill_gaps(self, slice_index: int, duty: _Duty) -> None:
+        is_executor = duty.executor == self._index
+        # A vote is admitted before its last fragments arrive. A short round needs no standby.
+        delay = (
+            self._detector.hedge_timeout_seconds if is_executor else self._timing.pull_delay_seconds
+        )
+        for vote, time in list(duty.gap_times.items()):
+            if self._store.get_fragment(*vote, slice_index) is not None:
+                del duty.gap_times[vote]
+            elif (is_executor or self._is_replicated(vote)) and self._clock.check_deadline(
+                time + delay
+            ):
+                self._outbox.count_mark(Mark.SLICE_PULLED)
+                self._clock.schedule_tick()
+                self._reconstruction.request_fragment(*vote, slice_index, self._absent)
+
+    def _is_replicated(self, vote: tuple[int, VoteId]) -> bool:
+        fragment_bytes = self._store.estimate_fragment_bytes(*vote)
+        return self._closed_time == math.inf and is_replicated(fragment_bytes, self._cell)
+
+    def _is_executor_overdue(self, duty: _Duty) -> bool:
+        if 100 * len(duty.gap_times) > MAX_GAP_PERCENT * len(self._admissions):
+            return False
+        if not self._admissions or self._detector.probe_peer(duty.executor, self._activity_time):
+            return False
+        self._outbox.count_mark(Mark.STANDBY_COUNTED)
+        return True

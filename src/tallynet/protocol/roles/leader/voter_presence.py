@@ -1,0 +1,110 @@
+"""The cell leader's knowledge of which voters are present, and of the votes that it expects.
+
+It shares that with those whom it concerns: holders, which choose standbys by it, and each voter
+whose delegate or first leader is absent.
+"""
+
+import math
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.placement.delegation import get_delegates
+from tallynet.protocol.placement.layout import Cell
+
+
+class VoterPresence:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, epoch: Epoch, cell: Cell
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._settings = environment.identity.settings
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._epoch = epoch
+        self._cell = cell
+        self._start_time = self._clock.now
+        self._call_deadline = math.inf  # by which every running outbound-only voter has called
+        if environment.identity.index in cell.list_connected_leaders(epoch.height):
+            self._call_deadline = self._clock.now + self._timing.call_timeout_seconds
+        self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
+        self._unlisted = cell.voters - epoch.layout.reachable  # by the last decision
+        self._shared = self._unlisted
+        self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
+
+    @property
+    def has_view_changed(self) -> bool:
+        return self._find_absent_voters() != self._shared
+
+    def watch_voters(self, missing: PeerSet, is_stalled: bool) -> None:
+        """Ping the voters without a vote only when the round may be waiting for them."""
+        cell, detector = self._cell, self._detector
+        detector.ping_peers(missing & self._unlisted)
+        watched = cell.rule.members | (cell.voters & detector.suspected)
+        if is_stalled:
+            watched = cell.voters
+        elif 100 * len(missing) <= (100 - self._settings.quorum_percent) * len(cell.voters):
+            watched |= missing
+        for voter in watched:
+            detector.watch_peer(voter)
+
+    def share_view(self, admitted: PeerSet) -> None:
+        cell, epoch, detector = self._cell, self._epoch, self._detector
+        self._shared = absent = self._find_absent_voters()
+        for holder in cell.rule.members - detector.suspected:
+            self._send_view(holder, absent, self._unlisted)
+        if (lost := absent & cell.rule.members) or self._views:
+            delegates = get_delegates(epoch.layout, cell, epoch.height)
+            leader = next(cell.iterate_leaders(epoch.height))
+            for voter in cell.voters - cell.rule.members - admitted - absent:
+                peers = [peer for peer in (leader, delegates.get(voter, voter)) if peer in lost]
+                self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
+
+    def report_unreachable_voters(self) -> PeerSet:
+        unreachable = self._cell.voters & self._detector.suspected
+        self._absence_times |= dict.fromkeys(unreachable, self._clock.now)
+        return unreachable
+
+    def count_returned_voters(self, seconds: float) -> int:
+        """Count the reachable voters that a report of the last `seconds` listed as unreachable."""
+        start_time, suspected = self._clock.now - seconds, self._detector.suspected
+        return sum(
+            time > start_time and voter not in suspected
+            for voter, time in self._absence_times.items()
+        )
+
+    def is_vote_expected(self, missing: PeerSet, voting_time: float) -> bool:
+        """Return whether one of the voters `missing` may be running and reachable."""
+        detector, members = self._detector, self._epoch.registry.members
+        if missing - detector.suspected:
+            return True
+        # Peers return in groups after a partition or a restart.
+        if self.count_returned_voters(self._timing.close_delay_seconds):
+            return True
+        # A voter that the last decision lists as unreachable pings the leader when it returns.
+        missing -= self._unlisted
+        # Failing to reach an outbound-only voter proves nothing before it has called this process.
+        if self._clock.now < self._call_deadline and not all(
+            members[voter].accepts_inbound or detector.was_heard(voter) for voter in missing
+        ):
+            return True
+        # A suspicion from before the voting may be stale, unless a failed dial confirms it.
+        return self._clock.now < voting_time + self._timing.close_delay_seconds and not all(
+            members[voter].accepts_inbound and detector.has_failed_since(voter, voting_time)
+            for voter in missing
+        )
+
+    def _find_absent_voters(self) -> PeerSet:
+        detector = self._detector
+        silent = (v for v in self._unlisted if not detector.was_heard_since(v, self._start_time))
+        return (self._cell.voters & detector.suspected) | PeerSet.from_indices(silent)
+
+    def _send_view(self, peer: int, absent: PeerSet, initial: PeerSet) -> None:
+        """A peer that has restarted has the `initial` view again."""
+        session = self._detector.get_session(peer)
+        if self._views.get(peer, (initial, session)) != (absent, session):
+            self._views[peer] = (absent, session)
+            self._outbox.send_message(peer, CellView(self._epoch.height, absent))
