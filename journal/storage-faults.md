@@ -53,3 +53,17 @@ run: a file version above 2 at offset 18 makes SQLite open the file read-only, f
 A failure counts as damage only if the files can be read with `pread`, and a second verification fails
 too. A sector that stays unreadable therefore keeps the peer down until someone deletes `state/`. That
 is the price of never discarding data that a loose cable hid.
+
+With `strace` injecting one `EIO` into each of the first 12 reads of the database in turn, 0.1.0 discarded
+it 6 times and exited 6 times. Now the peer starts with all of its rows 12 times.
+
+## Cost
+
+CPU time of a commit of one 500-byte row, 1,000 commits, alternately, on a busy shared machine: 0.86, 0.50,
+0.65 ms with 0.1.0; 0.57, 0.69, 1.04 ms now. The additions are one frame, eight `stat` calls and the counter.
+
+## The stored networks
+
+A network of 24 peers detected only 3 of 8 edits to placement constants: on loopback the peers correct their
+link rates, and small cells round most constants away. `tests/formats/test_placement.py` therefore pins the
+placement of 132 larger and smaller fleets, with digests from 0.1.0.

@@ -82,6 +82,7 @@ class FaultInjector:
             Fault.REMOVAL: self._remove_nodes,
             Fault.DIVERGENCE: self._diverge_node,
             Fault.CORRUPTION: self._arm_corruption,
+            Fault.DAMAGE: self._damage_disk,
         }
         simulation.hooks.on_send.insert(0, self._corrupt_fragment)
         simulation.hooks.on_send.append(self._handle_send)
@@ -213,6 +214,18 @@ class FaultInjector:
         if has_chain and node.process is not None and len(node.process.peer.registry.members) > 1:
             self._crash_node(node)
             start_diverged_process(simulation, node.index)
+
+    def _damage_disk(self, node: Node) -> None:
+        """Destroy up to 3 rows, if the bounds allow the loss of the whole disk."""
+        if self._bounds.claim_loss(node.index, 1, is_rollback=False):
+            node.stop_process()
+            storage = node.storage.copy_contents()
+            keys = storage.list_keys()
+            lost_keys = self._random.sample(keys, min(len(keys), self._random.randint(1, 3)))
+            self._simulation.hooks.add_note(f"peer {node.index} loses the rows {lost_keys}")
+            storage.destroy_rows(lost_keys)
+            node.replace_storage(storage)
+            self._call_later(self._draw_duration() / 4, node.start_process)
 
     def _roll_back_node(self, node: Node) -> None:
         if snapshots := self._snapshots[node.index]:

@@ -44,12 +44,13 @@ class Fault(enum.Enum):
     REMOVAL = enum.auto()
     DIVERGENCE = enum.auto()
     CORRUPTION = enum.auto()
+    DAMAGE = enum.auto()
 
 
 # After these, a peer can be from before the fork, and may rightly follow the diverged peer.
 _EXCLUDED_BY_DIVERGENCE = {Fault.WIPE, Fault.ROLLBACK, Fault.SPLIT_HISTORY, Fault.JOIN}
 _INDEPENDENT_FAULTS = [
-    fault for fault in Fault if fault not in (Fault.DIVERGENCE, Fault.CORRUPTION)
+    fault for fault in Fault if fault not in (Fault.DIVERGENCE, Fault.CORRUPTION, Fault.DAMAGE)
 ]
 
 
@@ -170,6 +171,8 @@ def generate_scenario(seed: int) -> Scenario:
     if seed % 5 == 3:
         weights = {**scenario.fault_weights, Fault.CORRUPTION: 3.0}
         scenario = replace(scenario, fault_weights=weights)
+    if seed % 10 == 6:
+        scenario = replace(scenario, fault_weights={**scenario.fault_weights, Fault.DAMAGE: 3.0})
     if seed % 2 and _EXCLUDED_BY_DIVERGENCE.isdisjoint(scenario.fault_weights):
         weights = {**scenario.fault_weights, Fault.DIVERGENCE: 2.0}
         scenario = replace(scenario, fault_weights=weights)

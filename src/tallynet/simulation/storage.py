@@ -1,7 +1,9 @@
 """The durable contents of one peer's disk."""
 
-from collections.abc import Mapping
+import itertools
+from collections.abc import Collection, Mapping
 
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
 from tallynet.protocol.interface import Key, Table, WriteBatch
 
 
@@ -38,4 +40,27 @@ class Storage:
 
     def get_height(self) -> int:
         """Return the lowest height whose decision is not on this disk."""
-        return len(self.tables[Table.DECISION]) + 1
+        decisions = self.tables[Table.DECISION]
+        return next(height for height in itertools.count(1) if height not in decisions)
+
+    def list_keys(self) -> list[Key]:
+        return [
+            Key(table, number, name)
+            for table, groups in self.tables.items()
+            for number, rows in groups.items()
+            for name in rows
+        ]
+
+    def destroy_rows(self, keys: Collection[Key]) -> None:
+        """Leave what the runtime salvages from a database in which these rows are damaged."""
+        if any(key.table is Table.DECISION for key in keys):
+            self.lost_height = max(self.lost_height, *self.tables[Table.DECISION])
+        for table, number, name in keys:
+            rows = {n: v for n, v in self.tables[table].pop(number).items() if n != name}
+            if rows:
+                self.tables[table][number] = rows
+            if table is Table.ACCEPTOR:
+                self.lost_height = max(self.lost_height, number)
+        if (row := self.read_row(WIPED_HEIGHT_KEY)) is not None:
+            row = raise_wiped_height(row, self.list_keys(), keys)
+            self.apply_batch(WriteBatch({WIPED_HEIGHT_KEY: row}, {}))

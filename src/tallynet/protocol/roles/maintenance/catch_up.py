@@ -154,8 +154,9 @@ class CatchUp:
 
     def _store_labels(self, round_number: int, final: Final, page: HistoryPage) -> bool:
         encoded = page.labels
-        is_next_round = round_number == self._history.last_final_round + 1
-        if encoded is None or (encoded.is_delta and not is_next_round):
+        last_round = self._history.last_final_round
+        has_base = round_number == last_round + 1 and self._labels.fetch_codec(round_number)
+        if encoded is None or (encoded.is_delta and not has_base):
             self._buffered = []  # the page answers a request of an earlier process
             return False
         labels = self._labels.verify_labels(round_number, encoded, final)

@@ -1,0 +1,44 @@
+"""Peers fetch the rows that damage has destroyed, and vouch for no state that they have lost."""
+
+from tallynet.protocol.interface import Key, Table
+from tests.simulation.support import get_status, run_round, start_network, start_peers
+
+
+def destroy_rows(simulation, peer, *keys):
+    node = simulation.nodes[peer]
+    node.stop_process()
+    node.storage.destroy_rows(keys)
+
+
+def start_with_rounds(peer_count, round_count):
+    simulation = start_network(peer_count)
+    for _ in range(round_count):
+        run_round(simulation, range(peer_count))
+    simulation.scheduler.advance_time(3)  # until the last decision is fsynced
+    return simulation
+
+
+def test_network_continues_although_no_peer_can_decode_the_last_labels():
+    simulation = start_with_rounds(5, 5)
+    for peer in range(5):
+        destroy_rows(simulation, peer, Key(Table.LABELS, peer + 1))
+    start_peers(simulation, range(5))
+    assert run_round(simulation, range(5)).decision.attempt == 1
+    simulation.scheduler.advance_time(10)
+    assert {get_status(simulation, peer).first_missing_round for peer in range(5)} == {None}
+
+
+def test_old_decisions_lost_on_a_majority_do_not_stop_the_network():
+    simulation = start_with_rounds(5, 4)
+    for peer in range(3):
+        destroy_rows(simulation, peer, Key(Table.DECISION, peer + 2))
+    start_peers(simulation, range(3))
+    assert run_round(simulation, range(5)).decision.attempt == 1
+
+
+def test_peer_without_the_base_of_a_delta_catches_up():
+    simulation = start_with_rounds(5, 2)
+    destroy_rows(simulation, 4, Key(Table.LABELS, 1))
+    run_round(simulation, range(4))
+    start_peers(simulation, [4])
+    assert get_status(simulation, 4).last_final_round == 3
