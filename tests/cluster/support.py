@@ -105,13 +105,14 @@ def submit_votes(clients, round_number):
 
 def run_rounds_until(clients, condition):
     """Finalize rounds until `condition` holds for the status of peer 0. Return the last record."""
-    for _ in range(50):
+    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS  # a join takes seconds, or dozens of rounds
+    while time.monotonic() < deadline:
         round_number = clients[0].get_status().last_final_round + 1
         submit_votes(clients, round_number)
         record = clients[0].get_record(round_number, HANG_TIMEOUT_SECONDS)
         if condition(clients[0].get_status()):
             return record
-    raise AssertionError("the condition is false after 50 rounds")
+    raise AssertionError("the condition did not become true")
 
 
 def read_state(client):
