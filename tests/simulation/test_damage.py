@@ -42,3 +42,12 @@ def test_peer_without_the_base_of_a_delta_catches_up():
     run_round(simulation, range(4))
     start_peers(simulation, [4])
     assert get_status(simulation, 4).last_final_round == 3
+
+
+def test_peers_behind_a_lost_decision_supply_labels_to_the_one_ahead():
+    simulation = start_with_rounds(3, 6)
+    destroy_rows(simulation, 0, Key(Table.LABELS, 2), Key(Table.DECISION, 2))
+    destroy_rows(simulation, 1, Key(Table.LABELS, 3), Key(Table.DECISION, 4))
+    destroy_rows(simulation, 2, Key(Table.LABELS, 4))
+    start_peers(simulation, range(3))
+    run_round(simulation, range(3))

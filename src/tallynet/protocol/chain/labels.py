@@ -106,6 +106,9 @@ class LabelStore:
 
     def handle_request(self, sender: int, request: LabelsRequest) -> None:
         encoded = self.export_labels(request.round_number, request.has_previous)
+        if encoded is None and request.has_previous:
+            # Damage may have destroyed the row's base or decision here. The sender has both.
+            encoded = self._read_row(request.round_number)
         reply = LabelsReply(self._history.height, request.round_number, encoded)
         self._outbox.send_message(sender, reply)
 
@@ -118,7 +121,12 @@ class LabelStore:
             fetch.handle_refusal(sender)
             return
         _, final = self._history.get_final(round_number)
-        self.store_labels(round_number, encoded, self.verify_labels(round_number, encoded, final))
+        try:
+            labels = self.verify_labels(round_number, encoded, final)
+        except RemoteProtocolError:
+            fetch.handle_refusal(sender)  # its next answer would be the same
+            raise
+        self.store_labels(round_number, encoded, labels)
         self._disk.request_sync()
         self._outbox.count_mark(Mark.LABELS_FETCHED)
 
