@@ -118,7 +118,15 @@ class Attempt:
             bases,
             height_state.reconstruction.add_vote,
         )
-        self._uploader = Uploader(environment, detector, epoch, cell, self._disperser, bases)
+        self._uploader = Uploader(
+            environment,
+            detector,
+            epoch,
+            cell,
+            self._disperser,
+            bases,
+            lambda: self.holder.is_voting_ending,
+        )
         self.voter = Voter(
             environment,
             detector,

@@ -33,6 +33,9 @@ from tallynet.protocol.roles.holder.slice_standby import SliceStandby
 from tallynet.protocol.services.tallying.height_states import HeightState
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
+# The voting is ending when at most this share of the votes is still to come.
+FINAL_VOTES_PERCENT = 15
+
 
 class Holder:
     def __init__(
@@ -63,6 +66,10 @@ class Holder:
         """Whether this peer may have fragments that it cannot count."""
         is_holder = self._index in self._cell.rule.members
         return is_holder and self._store.get_closed_set(self._cell.index) is None
+
+    @property
+    def is_voting_ending(self) -> bool:
+        return 100 * self._reporter.awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._reporter.set_absent_peers(absent)
@@ -137,7 +144,7 @@ class Holder:
             store.fetch_closed_set(self._cell)
 
     def check_timeouts(self) -> None:
-        self._standby.check_timeouts(self._reporter.awaited_count)
+        self._standby.check_timeouts(self.is_voting_ending)
         if self._clock.check_deadline(self._counting_time):
             self._counting_time = math.inf
             self._runner.prepare_counting()

@@ -20,9 +20,7 @@ from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 # With more holders absent, the cell may be in a minority. The proposer then decides what is redone.
 MAX_ABSENT_PERCENT = 35
-# The standby starts probing when at most this share of the votes is still to come.
-FINAL_VOTES_PERCENT = 15
-# It does so only if it lacks at most this share of its slice; otherwise it would save no time.
+# A standby probes only if it lacks at most this share of its slice; otherwise it saves no time.
 MAX_GAP_PERCENT = 25
 
 
@@ -66,7 +64,7 @@ class SliceStandby:
             self._assign_duties()
         self._find_gaps()
 
-    def check_timeouts(self, awaited_count: int) -> None:
+    def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
             self._closed_time = min(self._closed_time, self._clock.now)
         # By then the executor has sent its output, or the consumer has found that it is overdue.
@@ -75,7 +73,6 @@ class SliceStandby:
             or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
         ):
             return
-        is_ending = 100 * awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
         for slice_index, duty in self._duties.items():
             self._fill_gaps(slice_index, duty)
             if duty.executor == self._index or (is_ending and self._is_executor_overdue(duty)):

@@ -1,7 +1,7 @@
 """Hands this peer's vote to the peer that disperses it: a delegate, or this peer itself."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
@@ -39,6 +39,7 @@ class Uploader:
         cell: Cell,
         disperser: Disperser,
         bases: UploadBases,
+        is_voting_ending: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -49,6 +50,7 @@ class Uploader:
         self._cell = cell
         self._disperser = disperser
         self._bases = bases
+        self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
         self._upload_count = 0
         self._upload_time = self._clock.now
@@ -65,10 +67,13 @@ class Uploader:
         assert delegate is not None  # the last candidate is this peer
         if delegate == self._delegate:
             return
+        if self._delegate is not None:  # it may not have received the vote
+            self._bases.remove_base((self._index, self._delegate))
         self._delegate = delegate
         upload: Upload | DeltaUpload = Upload(self._height, vote_id, slices)
         byte_count, route = sum(map(len, slices)), (self._index, delegate)
         if delegate != self._index and vector is not None and has_low_bandwidth(self._member):
+            self._bases.check_session(route, self._detector.get_session(delegate))
             delta = self._bases.encode_upload(route, self._height, vote_id, vector)
             if delta is not None and len(delta.payload) < byte_count:
                 upload, byte_count = delta, len(delta.payload)
@@ -103,9 +108,14 @@ class Uploader:
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
             yield self._delegate
-        has_delegate = is_small and self._index in self._disperser.delegates
-        if needs_delegate(self._member, self._cell) or has_delegate:
-            delegates = iterate_delegates(self._layout, self._cell, self._height, self._index)
-            is_needed = needs_delegate(self._member, self._cell)
-            yield from delegates if is_needed else itertools.islice(delegates, 2)
+        delegates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+        if needs_delegate(self._member, self._cell):
+            yield from delegates
+        elif is_small and self._index in self._disperser.delegates:
+            yield from itertools.islice(delegates, 2)
+        elif is_small and self._is_voting_ending():
+            # Fast holders have no capacity for every vote, but the round waits for the last ones.
+            members, kbps = self._layout.placement.registry.members, get_uplink_kbps(self._member)
+            nearest = itertools.islice(delegates, 2)
+            yield from (peer for peer in nearest if get_uplink_kbps(members[peer]) >= 2 * kbps)
         yield self._index

@@ -26,11 +26,18 @@ class UploadBases:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._bases: dict[tuple[int, int], _Base] = {}  # by (voter, delegate)
+        self._session: tuple[tuple[int, int], int] | None = None  # of the last own upload
 
     def add_base(
         self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
     ) -> None:
         self._bases[route] = _Base(height, vote_id, vector)
+
+    def check_session(self, route: tuple[int, int], session: int) -> None:
+        """Drop the base if the connection has failed since: the delegate may have restarted."""
+        if self._session != (route, session):
+            self._session = (route, session)
+            self.remove_base(route)
 
     def remove_base(self, route: tuple[int, int]) -> None:
         self._bases.pop(route, None)

@@ -198,11 +198,10 @@ class FragmentReconstruction:
         candidates = itertools.chain(delegates, self._store.iterate_repairers(cell))
         holders = (peer for peer in candidates if peer not in self._refusers)
         is_small = self._store.estimate_fragment_bytes(voter, vote_id) <= MAX_BATCHED_SLICE_BYTES
-        has_delegate = is_small and voter in get_delegates(epoch.layout, cell, epoch.height)
-        # A delegate keeps its votes in memory only, until the height ends.
-        if epoch.height == self._store.current_height and (
-            has_delegate or needs_delegate(member, cell)
-        ):
+        has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)
+        # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
+        is_current = epoch.height == self._store.current_height
+        if is_current and has_delegate and (is_small or not member.accepts_inbound):
             yield from itertools.islice(holders, 1)
         if member.accepts_inbound or voter == self._index:
             yield voter
