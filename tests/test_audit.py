@@ -209,7 +209,7 @@ def test_invalid_participants_fail(peer, participants, expected_message):
 
 def test_unsigned_membership_change_fails(peer):
     peer.alter_decision(removals=(Removal(3, bytes(64)),))
-    assert_mismatch([peer], "changes peer 3 without a valid signature")
+    assert_mismatch([peer], "the change of peer 3 has no valid signature")
 
 
 @pytest.mark.parametrize(

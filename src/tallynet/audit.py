@@ -20,11 +20,12 @@ from tallynet.client import (
     load_vote,
 )
 from tallynet.errors import OperatorError
+from tallynet.protocol.environment.change_verifier import describe_change, list_claims
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
 from tallynet.protocol.records.decision import Abort, Decision, Final, compute_tally_digest
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
-from tallynet.protocol.records.signatures import verify_change
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.labels import elect_labels
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
@@ -164,7 +165,7 @@ def _read_chain(
     client: Client, genesis: Genesis, last_height: int
 ) -> Iterator[tuple[Decision, bytes, Registry]]:
     """Yield each valid decision, its hash and the registry under which it was made."""
-    previous_hash = genesis_digest = genesis.compute_digest()
+    previous_hash, keyring = genesis.compute_digest(), Keyring.from_genesis(genesis)
     registry = Registry(genesis.members)
     expected_position = (0, 0)  # round and attempt
     for height in range(1, last_height + 1):
@@ -182,7 +183,8 @@ def _read_chain(
                 f"decision {height} is for (round, attempt) {position}; "
                 f"expected {expected_position}",
             )
-        _check_decision(decision, registry, genesis, genesis_digest)
+        _check_decision(decision, registry, genesis, keyring)
+        keyring = keyring.apply_orders(decision.key_orders)
         previous_hash = decision.compute_hash()
         yield decision, previous_hash, registry
         if isinstance(decision.outcome, Abort):
@@ -194,7 +196,7 @@ def _read_chain(
 
 
 def _check_decision(
-    decision: Decision, registry: Registry, genesis: Genesis, genesis_digest: bytes
+    decision: Decision, registry: Registry, genesis: Genesis, keyring: Keyring
 ) -> None:
     name = f"decision {decision.height}"
     if isinstance(decision.outcome, Final):
@@ -203,12 +205,10 @@ def _check_decision(
             raise MismatchError("quorum", f"{name} counts unregistered peer {min(unregistered)}")
         if shortfall := registry.find_shortfall(participants, genesis.settings):
             raise MismatchError("quorum", f"in {name}, {shortfall}")
-    for changes in (decision.joins, decision.removals):
-        for change in changes:
-            if not verify_change(change, genesis.operator_public_key, genesis_digest):
-                raise MismatchError(
-                    "membership", f"{name} changes peer {change.index} without a valid signature"
-                )
+    for keys, change in list_claims(keyring, [decision]):
+        if not keys.is_authorized(change):
+            message = f"in {name}, {describe_change(change)} has no valid signature"
+            raise MismatchError("membership", message)
 
 
 def _check_acknowledgement(

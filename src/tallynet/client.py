@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
 from tallynet.protocol.interface import RoundRecord
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
@@ -240,6 +241,11 @@ class Client:
     def submit_removals(self, removals: Sequence[Removal]) -> None:
         """Submit removals that the operator has signed. A later decision applies them."""
         body = msgspec.json.encode(MembershipRequest(list(removals)))
+        self._send_request("POST", "/v1/membership", {}, body)
+
+    def submit_key_orders(self, orders: Sequence[KeyOrder]) -> None:
+        """The status has the sequence of the last one once a decision has applied them."""
+        body = msgspec.json.encode(MembershipRequest([], list(orders)))
         self._send_request("POST", "/v1/membership", {}, body)
 
     def get_members(self) -> MemberList:

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Accept, Ballot
 from tallynet.consensus.peer_set import NO_PEERS
-from tallynet.protocol.environment import change_verifier
 from tallynet.protocol.environment.change_verifier import CHANGES_PER_STEP
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.messages.history import Decided, HistoryPage
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest
 from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.records import keyring
 from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.signatures import sign_change, verify_change
@@ -134,7 +134,7 @@ def test_large_batch_is_verified_in_steps_and_once_by_each_peer(simulation, monk
         counts_by_time[simulation.scheduler.now] += 1
         return verify_change(*arguments)
 
-    monkeypatch.setattr(change_verifier, "verify_change", count_and_verify)
+    monkeypatch.setattr(keyring, "verify_change", count_and_verify)
     proposer = get_status(simulation, 0).proposer
     absent_peer = next(peer for peer in PEERS[1:] if peer != proposer)
     simulation.stop_peers([absent_peer])

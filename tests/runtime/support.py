@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 import uvloop
 
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
@@ -103,6 +104,7 @@ async def start_endpoint(
         wire_version,
         lambda: endpoint,
         network.sign_removal,
+        lambda: Keyring.from_genesis(network.genesis),
     )
     endpoint.transport = Transport(
         authenticator,

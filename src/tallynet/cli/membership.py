@@ -19,6 +19,7 @@ from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
 from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
+from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Removal
@@ -27,7 +28,7 @@ from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.documents import encode_document, read_document, write_document
 from tallynet.wording import format_count
 
-_POLL_SECONDS = 0.1
+POLL_SECONDS = 0.1
 
 peer_option = click.option(
     "--peer",
@@ -73,8 +74,8 @@ def request_certificate(peer_directory: Path, host: str, cohort: str, **fields: 
 def sign_certificates(
     directory: Path, requests: tuple[Path, ...], output: Path, client: Client | None
 ) -> None:
-    """As the operator, offline: sign the REQUESTS for the network of DIRECTORY."""
-    _check_output_path(directory, output)
+    """Offline: sign the REQUESTS with the operator key or the enrollment key of DIRECTORY."""
+    check_output_path(directory, output)
     certificates = sign_requests(directory, requests, client)
     write_document(output, certificates)
     for path, member in zip(requests, certificates.members, strict=True):
@@ -88,7 +89,7 @@ def sign_certificates(
 def install_membership(peer_directory: Path, certificates_path: Path) -> None:
     """On a device: complete PEER_DIRECTORY with its certificate from CERTIFICATES.
 
-    For a peer that has its certificate, only update the addresses at which it finds the network.
+    For a peer that has its certificate, update that and its addresses of other peers.
     """
     certificates = read_document(certificates_path, Certificates)
     member = install_certificate(peer_directory, certificates)
@@ -108,7 +109,7 @@ def revoke_certificates(
     directory: Path, indices: tuple[int, ...], output: Path, force: bool, client: Client | None
 ) -> None:
     """As the operator, offline: sign the removal of the peers INDICES."""
-    _check_output_path(directory, output)
+    check_output_path(directory, output)
     removals = sign_removals(directory, indices, client, force=force)
     write_document(output, removals)
     click.echo(f"Signed {format_count(len(removals), 'removal')} for `tallynet membership submit`.")
@@ -128,7 +129,7 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     while (pending := client.get_status().pending_removals) and pending.state == "submitted":
         if time.monotonic() >= deadline:
             break
-        time.sleep(_POLL_SECONDS)
+        time.sleep(POLL_SECONDS)
     count = format_count(len(removals), "removal")
     if pending is None:
         click.echo(f"The network has applied {count}.")
@@ -187,9 +188,10 @@ def _format_members(members: list[MemberEntry]) -> str:
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
 
 
-def _check_output_path(directory: Path, output: Path) -> None:
+def check_output_path(directory: Path, output: Path) -> None:
     """Protect the files that cannot be recreated, and fail before anything is signed."""
-    names = (OPERATOR_KEY_NAME, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
+    key_names = (OPERATOR_KEY_NAME, NEXT_OPERATOR_KEY_NAME, ENROLLMENT_KEY_NAME)
+    names = (*key_names, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
     if output.resolve() in {(directory / name).resolve() for name in names}:
         raise OperatorError(f"--output {output} belongs to the cluster; name another file")
     if not output.parent.is_dir():

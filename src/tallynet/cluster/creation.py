@@ -17,6 +17,7 @@ from tallynet.cluster.manifest import (
 from tallynet.cluster.roster import RosterEntry, validate_reachability
 from tallynet.cluster.space import GenesisWriter, require_space
 from tallynet.protocol.genesis import Genesis, Member, Settings
+from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
 from tallynet.runtime.files import stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
@@ -35,8 +36,9 @@ def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
     )
 
 
-def build_peer_config(member: Member, api_port: int) -> PeerConfig:
-    return PeerConfig(member=member, api_port=api_port, api_token=secrets.token_urlsafe(32))
+def build_peer_config(member: Member, api_port: int, key_orders: KeyOrders = ()) -> PeerConfig:
+    token = secrets.token_urlsafe(32)
+    return PeerConfig(member=member, api_port=api_port, api_token=token, key_orders=key_orders)
 
 
 def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Settings) -> Cluster:

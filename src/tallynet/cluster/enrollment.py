@@ -6,13 +6,14 @@ from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta, Struct, field
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from tallynet.cluster.creation import build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.records.signatures import verify_change
+from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.runtime.directory import (
     CONFIG_NAME,
     CONTACTS_NAME,
@@ -46,6 +47,7 @@ class Certificates(Struct, frozen=True, dict=True):
     stored_genesis: bytes | dict[str, Any] = field(name="genesis")
     members: list[Member]
     contacts: list[Member]  # every certificate that accepts connections and is not revoked
+    key_orders: KeyOrders = ()  # they name the keys that have signed those
 
     def __post_init__(self) -> None:
         self.genesis  # noqa: B018 - an invalid genesis fails the decoding, which names the file
@@ -56,6 +58,10 @@ class Certificates(Struct, frozen=True, dict=True):
         return Genesis.decode_record(
             stored if isinstance(stored, bytes) else _restore_bytes(stored)
         )
+
+    @cached_property
+    def first_keyring(self) -> Keyring:
+        return Keyring.from_genesis(self.genesis)
 
 
 def _restore_bytes(document: dict[str, Any]) -> bytes:
@@ -81,23 +87,29 @@ def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
 def install_certificate(peer_directory: Path, certificates: Certificates) -> Member:
     """Complete a directory from `create_request`, so that `tallynet peer run` joins the network.
 
-    In a directory that is complete, replace only the contacts.
+    In a directory that is complete, replace the contacts, and a certificate that was renewed.
     """
     if (peer_directory / CONFIG_NAME).exists():
         directory = load_peer_directory(peer_directory)
         if directory.genesis_digest != certificates.genesis.compute_digest():
             raise OperatorError(f"{peer_directory} already has a certificate of another network")
-        _verify_certificates(certificates.contacts, certificates.genesis)
-        write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
-        return directory.config.member
+        config = directory.config
+        for member in certificates.members:
+            if member != config.member == replace(member, signature=config.member.signature):
+                config = replace(
+                    config, member=member, key_orders=_find_proof(certificates, member)
+                )
+        _write_contacts(peer_directory, certificates)
+        if config != directory.config:
+            write_document(peer_directory / CONFIG_NAME, config)
+        return config.member
     request = read_document(peer_directory / REQUEST_NAME, JoinRequest)
     genesis = certificates.genesis
     member = next((m for m in certificates.members if m.public_key == request.public_key), None)
     if member is None:
         raise OperatorError(f"no certificate is for the key in {peer_directory / REQUEST_NAME}")
-    _verify_certificates([member, *certificates.contacts], genesis)
-    write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
-    config = build_peer_config(member, request.entry.api_port)
+    config = build_peer_config(member, request.entry.api_port, _find_proof(certificates, member))
+    _write_contacts(peer_directory, certificates)
     with create_staging_directory(peer_directory, peer_directory / CONFIG_NAME) as staging_path:
         source = staging_path / "peer"
         create_peer_directory(source, config, (peer_directory / KEY_NAME).read_bytes(), genesis)
@@ -109,8 +121,13 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
     return member
 
 
-def _verify_certificates(members: list[Member], genesis: Genesis) -> None:
-    genesis_digest = genesis.compute_digest()
-    for member in members:
-        if not verify_change(member, genesis.operator_public_key, genesis_digest):
-            raise OperatorError(f"the certificate of peer {member.index} has an invalid signature")
+def _write_contacts(peer_directory: Path, certificates: Certificates) -> None:
+    for contact in certificates.contacts:
+        _find_proof(certificates, contact)
+    write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
+
+
+def _find_proof(certificates: Certificates, member: Member) -> KeyOrders:
+    if (proof := certificates.first_keyring.find_proof(member, certificates.key_orders)) is None:
+        raise OperatorError(f"the certificate of peer {member.index} has an invalid signature")
+    return proof

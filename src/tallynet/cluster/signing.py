@@ -1,28 +1,18 @@
-"""The operator's side of joins, removals and permissions. It needs no network connection."""
+"""Signs joins, removals and permissions. It needs no network connection."""
 
-import contextlib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-import msgspec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from tallynet.client import Client
 from tallynet.cluster.creation import build_member
 from tallynet.cluster.enrollment import Certificates, JoinRequest
-from tallynet.cluster.ledger import Ledger, update_ledger
-from tallynet.cluster.manifest import OPERATOR_KEY_NAME, PEERS_NAME
-from tallynet.cluster.removals import iterate_decisions
+from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
-from tallynet.protocol.environment.change_verifier import list_changes
-from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.permission import TallyPermission
-from tallynet.protocol.records.signatures import sign_change, verify_change
-from tallynet.runtime.database import DATABASE_NAME
-from tallynet.runtime.directory import GENESIS_NAME, STATE_NAME
-from tallynet.runtime.documents import parse_file, read_document
-
-_RESPONSE_TIMEOUT_SECONDS = 5.0
+from tallynet.runtime.documents import read_document
 
 
 def sign_requests(
@@ -31,12 +21,10 @@ def sign_requests(
     """Give each request the next index. A repeated request gets its earlier certificate again.
 
     The certificates are in the order of `request_paths`. If any request is refused, none is signed.
-    The ledger first learns what `client`, or else a running peer of `directory`, has registered.
+    `directory` is the operator's or an enrollment key's; `open_signer` describes `client`.
     """
-    with update_ledger(directory) as (ledger, operator_key):
-        genesis = _load_genesis(directory, operator_key)
-        genesis_digest = genesis.compute_digest()
-        _update_from_network(directory, ledger, genesis, client)
+    with open_signer(directory, client, needs_operator=False) as signer:
+        genesis, ledger = signer.genesis, signer.ledger
         duplicates = {member.public_key: member.index for member in ledger.duplicates}
         members = {member.public_key: member for member in (*genesis.members, *ledger.joins)}
         listeners = {
@@ -53,29 +41,28 @@ def sign_requests(
                     "belongs to another device; make a new request"
                 )
             if (member := members.get(request.public_key)) is None:
-                member = build_member(ledger.next_index, request.public_key, request.entry)
-                ledger.next_index += 1
+                (index,) = signer.allocate_indices(1)
+                member = build_member(index, request.public_key, request.entry)
                 _reserve_address(path, member, listeners)
-                member = sign_change(member, operator_key, genesis_digest)
+                member = signer.sign_change(member)
                 members[member.public_key] = member
                 ledger.joins.append(member)
             elif member.index in ledger.removed_indices:
                 raise OperatorError(
                     f"{path} has the revoked key of peer {member.index}; make a new request"
                 )
-            elif msgspec.structs.replace(member, signature=b"") != build_member(
+            elif replace(member, signature=b"") != build_member(
                 member.index, request.public_key, request.entry
             ):
                 raise OperatorError(
                     f"{path} has the key of peer {member.index} but differs from its certificate"
                 )
+            elif member.index in signer.indices and not signer.keyring.is_authorized(member):
+                member = signer.sign_change(member)  # its key has been revoked or rotated since
             certificates.append(member)
-    contacts = [
-        member
-        for member in ledger.joins
-        if member.accepts_inbound and member.index not in ledger.removed_indices
-    ]
-    return Certificates(genesis.encoded, certificates, contacts)
+    return Certificates(
+        genesis.encoded, certificates, ledger.list_contacts(), signer.keyring.orders
+    )
 
 
 def sign_removals(
@@ -85,9 +72,8 @@ def sign_removals(
 
     An index that is known to have been issued twice needs `force`, and names the registered key.
     """
-    with update_ledger(directory) as (ledger, operator_key):
-        genesis = _load_genesis(directory, operator_key)
-        _update_from_network(directory, ledger, genesis, client)
+    with open_signer(directory, client) as signer:
+        ledger = signer.ledger
         ambiguous_indices = set() if force else {member.index for member in ledger.duplicates}
         for index in indices:
             if not 0 <= index < ledger.next_index:
@@ -98,45 +84,15 @@ def sign_removals(
                     "needs no removal; to remove the one that is registered, add --force"
                 )
         ledger.removed_indices.update(indices)
-    genesis_digest = genesis.compute_digest()
     keys = {member.index: member.public_key for member in ledger.joins}
     removals = (Removal(index, public_key=keys.get(index, b"")) for index in sorted(set(indices)))
-    return [sign_change(removal, operator_key, genesis_digest) for removal in removals]
-
-
-def _update_from_network(
-    directory: Path, ledger: Ledger, genesis: Genesis, client: Client | None
-) -> None:
-    genesis_digest = genesis.compute_digest()
-    if client is not None and client.get_status().genesis_digest != genesis_digest.hex():
-        raise OperatorError(f"the peer at {client.api_url} belongs to another network")
-    if (client := client or _find_running_peer(directory)) is not None:
-        for decision in iterate_decisions(client, ledger.merged_height):
-            changes = list_changes(decision)
-            if not all(
-                verify_change(c, genesis.operator_public_key, genesis_digest) for c in changes
-            ):
-                raise OperatorError(f"decision {decision.height} has an invalid signature")
-            ledger.merge_decision(decision)
-    ledger.next_index = ledger.find_next_index(len(genesis.members))
-
-
-def _find_running_peer(directory: Path) -> Client | None:
-    """Only a database that is open, or was left open, has a WAL."""
-    for path in directory.glob(f"{PEERS_NAME}/*/{STATE_NAME}/{DATABASE_NAME}-wal"):
-        with contextlib.suppress(OperatorError):
-            client = Client.from_peer_directory(path.parents[1], _RESPONSE_TIMEOUT_SECONDS)
-            if client.get_status().state == "ready":
-                return client
-    return None
+    return [signer.sign_change(removal) for removal in removals]
 
 
 def sign_tally_permission(directory: Path, round_number: int, reader: int) -> str:
     """Return the `permission` with which the peer `reader` serves the tally of a round."""
-    operator_key = parse_file(directory / OPERATOR_KEY_NAME, bytes)
-    genesis_digest = _load_genesis(directory, operator_key).compute_digest()
-    permission = TallyPermission(round_number, reader)
-    return sign_change(permission, operator_key, genesis_digest).format_text()
+    with open_signer(directory) as signer:
+        return signer.sign_change(TallyPermission(round_number, reader)).format_text()
 
 
 def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:
@@ -146,16 +102,3 @@ def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int]
             raise OperatorError(
                 f"{path}: port {member.port} on host {member.host} belongs to peer {owner}"
             )
-
-
-def _load_genesis(directory: Path, operator_key: bytes) -> Genesis:
-    try:
-        genesis = Genesis.decode_record((directory / GENESIS_NAME).read_bytes())
-        public_key = Ed25519PrivateKey.from_private_bytes(operator_key).public_key()
-    except (ValueError, msgspec.DecodeError) as error:
-        raise OperatorError(
-            f"{GENESIS_NAME} or {OPERATOR_KEY_NAME} in {directory} is damaged: {error}"
-        ) from error
-    if public_key.public_bytes_raw() != genesis.operator_public_key:
-        raise OperatorError(f"{directory / OPERATOR_KEY_NAME} is the key of another network")
-    return genesis

@@ -185,7 +185,10 @@ class Attempt:
             ProgressReport: self._handle_progress_report,
             VoteLost: self._proposer.supervisor.handle_lost_vote,
             ClosedSetLost: self._proposer.supervisor.handle_lost_closed_set,
-            ChangeRequest: verifier.guard_handler(self._proposer.handle_change_request),
+            ChangeRequest: verifier.guard_handler(
+                self._proposer.handle_change_request,
+                lambda request: verifier.list_claims([request]),
+            ),
             RelayRequest: self.relay.handle_request,
             RelayChunk: self.relay.handle_chunk,
             RelayReply: self.relay.handle_reply,

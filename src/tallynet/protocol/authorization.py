@@ -1,32 +1,26 @@
 """Which peer may send which message."""
 
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages.tallying import TaskRequest
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
-from tallynet.protocol.records.signatures import verify_change
 
 
 class Authorizer:
     def __init__(self, genesis: Genesis, history: History) -> None:
         self._settings = genesis.settings
         self._history = history
-        self._verify_permission = lru_cache(maxsize=8)(
-            partial(
-                verify_change,
-                operator_public_key=genesis.operator_public_key,
-                genesis_digest=genesis.compute_digest(),
-            )
-        )
+        self._is_authorized = lru_cache(maxsize=8)(Keyring.is_authorized)
 
     def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
         return self._settings.minimum_label_votes == 1 or (
             permission is not None
             and permission.round_number == round_number
-            and self._verify_permission(permission)
+            and self._is_authorized(self._history.keyring, permission)
         )
 
     def is_request_permitted(self, request: TaskRequest) -> bool:

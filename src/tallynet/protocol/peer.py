@@ -66,6 +66,8 @@ from tallynet.protocol.messages.reports import ForwardedReply
 from tallynet.protocol.messages.tallying import TaskRequest
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.registry import Registry
@@ -116,7 +118,7 @@ class Peer:
             return history.height
 
         self._detector = detector = FailureDetector(environment, get_height)
-        self._verifier = verifier = ChangeVerifier(environment, get_height, genesis)
+        self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height)
         self._conflicts = ChainConflicts(environment, detector, random, history)
         self._authorizer = Authorizer(genesis, history)
@@ -143,7 +145,9 @@ class Peer:
             HeartbeatReply: self._heartbeats.handle_reply,
             Decided: self._handle_decided,
             HistoryRequest: self._handle_history_request,
-            HistoryPage: self._verifier.guard_handler(self._catch_up.handle_page),
+            HistoryPage: self._verifier.guard_handler(
+                self._catch_up.handle_page, self._catch_up.list_claims
+            ),
             LabelsRequest: self._labels.handle_request,
             LabelsReply: self._labels.handle_reply,
             CellLogRequest: self._repair.handle_log_request,
@@ -251,6 +255,10 @@ class Peer:
         return find_opened_time(self._history, self._history.epoch.round_number)
 
     @property
+    def keyring(self) -> Keyring:
+        return self._history.keyring
+
+    @property
     def registry(self) -> Registry:
         return self._history.epoch.registry
 
@@ -337,9 +345,13 @@ class Peer:
         return self._history.read_removal(peer)
 
     def submit_removals(self, removals: list[Removal], now: float) -> None:
-        """The caller has verified the operator's signatures."""
+        """The caller has verified their signatures with `keyring`."""
         self._clock.advance_time(now)
         self._membership.submit_removals(removals)
+
+    def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
+        self._clock.advance_time(now)
+        self._membership.submit_key_orders(orders)
 
     @property
     def _is_write_stalled(self) -> bool:

@@ -13,7 +13,8 @@ from msgspec import Meta, Struct
 from tallynet.errors import OperatorError
 from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member
-from tallynet.protocol.records.signatures import verify_change
+from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
 from tallynet.runtime.documents import encode_document, parse_file, read_document
 from tallynet.runtime.files import (
@@ -40,6 +41,7 @@ class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     api_token: Annotated[str, Meta(min_length=1)]
     # Set if a router or a proxy forwards `member.port` to another port of this peer.
     listen_port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
+    key_orders: KeyOrders = ()  # they link the key that has signed `member` to the genesis
 
 
 class _Versioned(Struct):
@@ -106,9 +108,8 @@ def load_peer_directory(path: Path) -> PeerDirectory:
     member, genesis_digest = config.member, genesis.compute_digest()
     if public_key != member.public_key:
         raise OperatorError(f"{path / KEY_NAME} is not the private key of peer {member.index}")
-    if member not in genesis.members and not verify_change(
-        member, genesis.operator_public_key, genesis_digest
-    ):
+    keyring = Keyring(genesis_digest, genesis.operator_public_key)
+    if member not in genesis.members and keyring.find_proof(member, config.key_orders) is None:
         raise OperatorError(
             f"the member in {path / CONFIG_NAME} (peer {member.index}) is neither an entry of "
             f"{GENESIS_NAME} nor signed by the operator of that network"

@@ -54,6 +54,8 @@ class Driver:
             WIRE_VERSION,
             lambda: self.peer.registry,
             self.peer.read_removal,
+            lambda: self.peer.keyring,
+            directory.config.key_orders,
         )
         self.transport = Transport(
             authenticator,

@@ -11,7 +11,8 @@ from noise.connection import Keypair, NoiseConnection
 from noise.exceptions import NoiseValueError
 
 from tallynet.protocol.genesis import Genesis, Member, Removal
-from tallynet.protocol.records.signatures import verify_change
+from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.keyring import Keyring
 
 NOISE_PROTOCOL_NAME = b"Noise_IK_25519_ChaChaPoly_SHA256"
 # Magic, wire version, prefix of the genesis digest, probe count, class count. The layout is the
@@ -49,11 +50,12 @@ class Membership(Protocol):
     def removed(self) -> frozenset[int]: ...
 
 
-class Request(Struct, array_like=True):
+class Request(Struct, array_like=True, omit_defaults=True):
     """The payload of the first handshake message, which can be replayed."""
 
     link_id: bytes
     identity: int | Member  # the index of a member of the genesis, otherwise a certificate
+    key_orders: KeyOrders = ()  # the proof of the certificate; see `Keyring.find_proof`
 
     @property
     def peer(self) -> int:
@@ -81,15 +83,19 @@ class Authenticator:
         wire_version: int,
         get_membership: Callable[[], Membership],
         read_removal: Callable[[int], Removal],
+        get_keyring: Callable[[], Keyring],
+        key_orders: KeyOrders = (),
     ) -> None:
         """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
         self.member = member
         self.get_membership = get_membership
         self._read_removal = read_removal
         self._private_key = private_key
-        self._operator_public_key = genesis.operator_public_key
+        self._get_keyring = get_keyring
+        self._first_keyring = Keyring.from_genesis(genesis)
+        self._key_orders = key_orders
         self._first_members = genesis.members
-        self._genesis_digest = genesis.compute_digest()
+        self._genesis_digest = self._first_keyring.genesis_digest
         settings = genesis.settings
         self.preamble = _PREAMBLE.pack(
             _MAGIC, wire_version, self._genesis_digest, settings.probe_count, settings.class_count
@@ -113,7 +119,8 @@ class Authenticator:
             noise.set_as_initiator()
             noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, remote.public_key)
             noise.start_handshake()
-            message = noise.write_message(msgspec.msgpack.encode(Request(link_id, identity)))
+            request = Request(link_id, identity, self._key_orders)
+            message = noise.write_message(msgspec.msgpack.encode(request))
         except (NoiseValueError, ValueError) as error:
             raise WireError(f"the public key of peer {remote.index} is invalid") from error
         return noise, bytes(message)
@@ -131,7 +138,7 @@ class Authenticator:
         peer, membership = request.peer, self.get_membership()
         member = membership.members.get(peer)
         is_registered_key = member is not None and member.public_key == public_key
-        if not (is_registered_key or self._is_enrolled(request.identity, public_key)):
+        if not (is_registered_key or self._is_enrolled(request, public_key)):
             return f"the key is not that of peer {peer}"
         if peer == self.member.index:
             return f"both sides are peer {peer}"
@@ -155,7 +162,7 @@ class Authenticator:
         if (
             isinstance(refusal, Removal)
             and refusal.index == self.member.index
-            and verify_change(refusal, self._operator_public_key, self._genesis_digest)
+            and self._get_keyring().is_authorized(refusal)
         ):
             raise ExcludedError(message_text, "removed")
         for exclusion in ("duplicate_key", "duplicate_index"):
@@ -169,12 +176,16 @@ class Authenticator:
         noise.set_keypair_from_private_bytes(Keypair.STATIC, self._private_key)
         return noise
 
-    def _is_enrolled(self, identity: int | Member, public_key: bytes) -> bool:
-        if isinstance(identity, int):
+    def _is_enrolled(self, request: Request, public_key: bytes) -> bool:
+        if isinstance(identity := request.identity, int):
             members = self._first_members
             return 0 <= identity < len(members) and members[identity].public_key == public_key
-        return identity.public_key == public_key and verify_change(
-            identity, self._operator_public_key, self._genesis_digest
+        # A removed peer learns of its removal even if the key that enrolled it has been revoked.
+        is_removed = identity.index in self.get_membership().removed
+        keyring = self._first_keyring if is_removed else self._get_keyring()
+        return (
+            identity.public_key == public_key
+            and keyring.find_proof(identity, request.key_orders) is not None
         )
 
 

@@ -13,6 +13,7 @@ from tallynet.protocol.placement.layout import Layout, build_layout
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry, build_registry
 from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_rates
 
@@ -44,6 +45,7 @@ class History:
     def __init__(self, genesis: Genesis, disk: Disk) -> None:
         self.height = BOOTSTRAP_HEIGHT
         self.last_final_round = 0
+        self.keyring = Keyring.from_genesis(genesis)  # of the current height
         self._genesis = genesis
         self._disk = disk
         self._aborted_rounds = array("q")  # the round of each abort
@@ -130,6 +132,7 @@ class History:
             self._membership_heights.append(decision.height)
         for removal in decision.removals:
             self._removal_heights[removal.index] = decision.height
+        self.keyring = self.keyring.apply_orders(decision.key_orders)
         self.height += 1
         if decision.is_rebalance:
             self._placement_heights.append(self.height)

@@ -1,4 +1,4 @@
-"""Keeps joins and removals that the operator has not signed out of this peer's registry.
+"""Keeps joins and removals that no authorized key has signed out of this peer's registry.
 
 A change reaches a peer in a `JoinRequest`, a `ChangeRequest`, a proposal or a `HistoryPage`. A
 signature takes about 0.1 ms to verify, so a message with thousands waits while they are verified in
@@ -6,76 +6,92 @@ steps, between other events. To the protocol, that is a delay of the message.
 """
 
 import contextlib
-from collections.abc import Callable, Hashable, Sequence
-from functools import cached_property, partial
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from tallynet.consensus.messages import Accept, Request
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.records.decision import Decision, decode_proposal
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.protocol.records.signatures import Change, verify_change
+from tallynet.protocol.records.signatures import Change
 
 CHANGES_PER_STEP = 64
 STEP_INTERVAL_SECONDS = 0.001
 
 _Message = TypeVar("_Message", ChangeRequest, HistoryPage)
 
-
-def list_changes(source: Decision | ChangeRequest | HistoryPage) -> list[Change]:
-    if isinstance(source, HistoryPage):
-        return [change for item in source.decode_decisions() for change in list_changes(item)]
-    return [*source.joins, *source.removals]
+# A change, with the keys that were in force when it was requested or decided.
+Claim = tuple[Keyring, Change | KeyOrder]
 
 
-def list_proposed_changes(request: Request) -> list[Change]:
+def list_claims(keyring: Keyring, sources: Iterable[Decision | ChangeRequest]) -> list[Claim]:
+    """`keyring` is that of the first of the consecutive `sources`."""
+    claims: list[Claim] = []
+    for source in sources:
+        claims += ((keyring, member) for member in source.joins)
+        claims += ((keyring, removal) for removal in source.removals)
+        for order in source.key_orders:
+            claims.append((keyring, order))
+            keyring = keyring.apply_orders([order])
+    return claims
+
+
+def list_proposed_decisions(request: Request) -> list[Decision]:
     """An invalid proposal has none; the acceptor refuses it."""
     if isinstance(request, Accept) and request.entries:
         with contextlib.suppress(msgspec.DecodeError):
-            return list_changes(decode_proposal(request.entries[0]).decision)
+            return [decode_proposal(request.entries[0]).decision]
     return []
 
 
 class _Job(NamedTuple):
-    remaining: list[Change]
+    remaining: list[Claim]
     height: int
     callback: Callable[[], None]
 
 
 class ChangeVerifier:
     def __init__(
-        self, environment: Environment, get_height: Callable[[], int], genesis: Genesis
+        self,
+        environment: Environment,
+        get_height: Callable[[], int],
+        get_keyring: Callable[[], Keyring],
     ) -> None:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._get_height = get_height
-        self._genesis = genesis
+        self._get_keyring = get_keyring
         # It outlives a height, because rounds can be shorter than the verification of a batch.
-        self._verified: set[Change] = set()
+        self._verified: set[Hashable] = set()
         self._verified_expiry = self._clock.now
         self._jobs: dict[Hashable, _Job] = {}  # oldest first
 
-    def require_signatures(self, changes: Sequence[Change]) -> None:
-        """Raise `RemoteProtocolError` at the first change that the operator has not signed."""
-        public_key = self._genesis.operator_public_key
-        for change in self._list_unverified(changes):
-            if not verify_change(change, public_key, self._genesis_digest):
-                raise RemoteProtocolError(f"the change of peer {change.index} is not signed")
-            self._verified.add(change)
+    def list_claims(self, sources: Iterable[Decision | ChangeRequest]) -> list[Claim]:
+        """The first of `sources` is of the current height."""
+        return list_claims(self._get_keyring(), sources)
+
+    def require_signatures(self, claims: Sequence[Claim]) -> None:
+        """Raise `RemoteProtocolError` at the first change that its keyring does not authorize."""
+        for keyring, change in self._list_unverified(claims):
+            if not keyring.is_authorized(change):
+                raise RemoteProtocolError(f"{describe_change(change)} is not signed")
+            self._verified.add(_build_cache_key(keyring, change))
 
     def call_when_verified(
-        self, key: Hashable, changes: Sequence[Change], callback: Callable[[], None]
+        self, key: Hashable, claims: Sequence[Claim], callback: Callable[[], None]
     ) -> None:
-        """Call `callback` once `require_signatures(changes)` returns or raises within one step.
+        """Call `callback` once `require_signatures(claims)` returns or raises within one step.
 
         A later call with the same `key` replaces this one, and a new height cancels `callback`.
         """
-        if len(unverified := self._list_unverified(changes)) <= CHANGES_PER_STEP:
+        if len(unverified := self._list_unverified(claims)) <= CHANGES_PER_STEP:
             self._jobs.pop(key, None)
             callback()
         else:
@@ -83,17 +99,19 @@ class ChangeVerifier:
             self._clock.schedule_check(self._clock.now)
 
     def guard_handler(
-        self, handler: Callable[[int, _Message], None]
+        self,
+        handler: Callable[[int, _Message], None],
+        list_message_claims: Callable[[_Message], list[Claim]],
     ) -> Callable[[int, _Message], None]:
         """Return a handler that passes a message to `handler` only if its changes are signed."""
 
         def handle_verified(sender: int, message: _Message) -> None:
-            self.require_signatures(list_changes(message))
+            self.require_signatures(list_message_claims(message))
             handler(sender, message)
 
         def handle_message(sender: int, message: _Message) -> None:
             callback = partial(handle_verified, sender, message)
-            self.call_when_verified((sender, type(message)), list_changes(message), callback)
+            self.call_when_verified((sender, type(message)), list_message_claims(message), callback)
 
         return handle_message
 
@@ -118,11 +136,17 @@ class ChangeVerifier:
             with contextlib.suppress(RemoteProtocolError):  # no connection is at hand to be closed
                 callback()
 
-    @cached_property
-    def _genesis_digest(self) -> bytes:
-        return self._genesis.compute_digest()
-
-    def _list_unverified(self, changes: Sequence[Change]) -> list[Change]:
-        if changes:
+    def _list_unverified(self, claims: Sequence[Claim]) -> list[Claim]:
+        if claims:
             self._verified_expiry = self._clock.now + self._timing.verified_change_lifetime_seconds
-        return [change for change in changes if change not in self._verified]
+        return [claim for claim in claims if _build_cache_key(*claim) not in self._verified]
+
+
+def describe_change(change: Change | KeyOrder) -> str:
+    if isinstance(change, KeyOrder):
+        return f"key order {change.sequence}"
+    return f"the change of peer {change.index}"
+
+
+def _build_cache_key(keyring: Keyring, change: Change | KeyOrder) -> Hashable:
+    return keyring.operator_public_key, keyring.sequence, change

@@ -6,6 +6,7 @@ from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.records.key_order import KeyOrders
 
 
 class JoinRequest(Message, tag=8):
@@ -18,6 +19,7 @@ class ChangeRequest(AttemptMessage, tag=27):
     removals: list[Removal]  # likewise, all that were submitted through the sender
     nonces: dict[PeerIndex, Natural] = field(default_factory=dict)  # of the joining processes
     join_age_seconds: Natural = 0  # of the oldest; a batch of joins can take several attempts
+    key_orders: KeyOrders = ()
 
 
 class RemovalReply(Message, tag=70):

@@ -10,6 +10,7 @@ from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
+from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import Uplinks
 
@@ -60,6 +61,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     leaving: PeerSet = NO_PEERS
     # Of the process behind each of `joins`. It is fresh above this height; see `Freshness`.
     join_nonces: tuple[Natural, ...] = ()
+    key_orders: KeyOrders = ()  # they apply to the joins and removals of later decisions
 
     @property
     def changes_registry(self) -> bool:

@@ -14,8 +14,7 @@ from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import (
     ChangeVerifier,
-    list_changes,
-    list_proposed_changes,
+    list_proposed_decisions,
 )
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -94,7 +93,8 @@ class FleetAcceptor(DurableAcceptor):
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         callback = partial(self._answer_request, request, send_reply)
-        self._verifier.call_when_verified(type(request), list_proposed_changes(request), callback)
+        claims = self._verifier.list_claims(list_proposed_decisions(request))
+        self._verifier.call_when_verified(type(request), claims, callback)
 
     def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if isinstance(request, Accept) and not (
@@ -131,7 +131,7 @@ class FleetAcceptor(DurableAcceptor):
     def _verify_proposal(self, proposal: Proposal) -> Labels | None:
         decision, outcome, epoch = proposal.decision, proposal.decision.outcome, self._epoch
         decision.check_position(epoch.position)
-        self._verifier.require_signatures(list_changes(decision))
+        self._verifier.require_signatures(self._verifier.list_claims([decision]))
         # Otherwise the registry would depend on how many decisions a peer applies at once.
         if not PeerSet.from_mask(decode_uplinks(decision.uplinks) > 0) <= epoch.registry.indices:
             raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")

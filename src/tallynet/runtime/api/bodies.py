@@ -1,11 +1,12 @@
 """The JSON bodies of the HTTP API, other than `RoundRecord`. The client shares them."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Status
+from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 
 JSON_TYPE = "application/json"
 BINARY_TYPE = "application/octet-stream"
@@ -24,6 +25,7 @@ class PeerStatus(Status, frozen=True):
     storage_error: str | None  # why the peer cannot write to its disk
     minimum_label_votes: int = 1
     remedy: str = ""  # what an operator can do about `cause`
+    key_sequence: int = 0  # of the last key order that the network has applied
 
 
 class Acknowledgement(Struct, frozen=True):
@@ -41,10 +43,11 @@ class Pending(Struct):
     state: Literal["pending"]
 
 
-class MembershipRequest(Struct, forbid_unknown_fields=True):
-    """Removals that the operator has signed."""
+class MembershipRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
+    """What the operator has signed. The last key order is the one that must take effect."""
 
     removals: list[Removal]
+    key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
 
 
 class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):

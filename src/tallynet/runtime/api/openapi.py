@@ -90,7 +90,7 @@ _OPERATIONS = {
         {},
     ),
     ("post", "/v1/membership"): _Operation(
-        "Submit removals. They take effect through a later decision.",
+        "Submit removals or key orders. They take effect through a later decision.",
         {202: Pending},
         {
             400: "invalid_body",

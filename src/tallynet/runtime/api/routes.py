@@ -8,11 +8,10 @@ from typing import TypeVar
 
 import msgspec
 
-from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import VoteResult, VoteState
 from tallynet.protocol.peer import DEFAULT_TIMING
+from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
-from tallynet.protocol.records.signatures import verify_change
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
@@ -83,6 +82,7 @@ class Routes:
         return build_json_response(
             PeerStatus(
                 **msgspec.structs.asdict(status),
+                key_sequence=self._peer.keyring.sequence,
                 remedy=REMEDIES.get(status.cause, ""),
                 probe_count=self._settings.probe_count,
                 class_count=self._settings.class_count,
@@ -194,13 +194,19 @@ class Routes:
             body = msgspec.json.decode(await request.read_body(), type=MembershipRequest)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ApiError(400, "invalid_body", str(error)) from error
-        await asyncio.to_thread(self._verify_removals, body.removals)
-        if not self._peer.is_ready:
+        keyring = self._peer.keyring
+        if not self._peer.is_ready:  # its keys may be out of date
+            raise self._build_catching_up_error()
+        await asyncio.to_thread(_verify_changes, keyring, body)
+        if keyring is not self._peer.keyring:
             raise self._build_catching_up_error()
         for removal in filter(self._peer.registry.names_other_key, body.removals):
             message = f"index {removal.index} was issued twice; the revoked key is not registered"
             raise ApiError(409, "other_key", message)
-        self._peer.submit_removals(body.removals, time.monotonic())
+        if body.key_orders:
+            self._peer.submit_key_orders(body.key_orders, time.monotonic())
+        if body.removals:
+            self._peer.submit_removals(body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
 
@@ -244,14 +250,6 @@ class Routes:
             raise ApiError(422, "class_out_of_range", str(error)) from error
         return Vote(vector, hashlib.sha256(body).digest())
 
-    def _verify_removals(self, removals: list[Removal]) -> None:
-        directory = self._driver.directory
-        operator_public_key = directory.genesis.operator_public_key
-        for removal in removals:
-            if not verify_change(removal, operator_public_key, directory.genesis_digest):
-                message = f"the operator has not signed the removal of peer {removal.index}"
-                raise ApiError(422, "invalid_signature", message)
-
     async def _wait_until_final(self, round_number: int, timeout_seconds: float) -> bool:
         """Return whether the round became final in time. Raise if the peer is catching up."""
         peer = self._peer
@@ -294,3 +292,20 @@ class Routes:
     def _build_catching_up_error(self) -> ApiError:
         explanation = explain_status(self._driver.get_status())
         return ApiError(503, "catching_up", f"the peer is catching up: {explanation}")
+
+
+def _verify_changes(keyring: Keyring, request: MembershipRequest) -> None:
+    for removal in request.removals:
+        if not keyring.is_authorized(removal):
+            message = (
+                f"the removal of peer {removal.index} is not signed with the operator key that "
+                "the network has now; submit a rotation before what its new key has signed"
+            )
+            raise ApiError(422, "invalid_signature", message)
+    for order in request.key_orders[-1:]:
+        if order not in (*keyring.orders, *keyring.select_orders(request.key_orders)):
+            message = (
+                f"key order {order.sequence} is not signed with the current operator key, "
+                f"or is older than order {keyring.sequence}, which the network has applied"
+            )
+            raise ApiError(422, "invalid_signature", message)

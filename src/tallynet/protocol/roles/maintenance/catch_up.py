@@ -8,6 +8,7 @@ import numpy as np
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.change_verifier import Claim, list_claims
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -89,6 +90,15 @@ class CatchUp:
             has_previous = request.last_final_round == history.last_final_round - 1
             labels = self._labels.export_labels(history.last_final_round, has_previous)
         self._outbox.send_message(sender, HistoryPage(self._history.height, decisions, labels))
+
+    def list_claims(self, page: HistoryPage) -> list[Claim]:
+        """Return the changes of the decisions that `handle_page` would buffer."""
+        decisions: list[Decision] = []
+        for decision in page.decode_decisions():
+            if decision.height == self._next_height + len(decisions):
+                decisions.append(decision)
+        orders = (order for decision in self._buffered for order in decision.key_orders)
+        return list_claims(self._history.keyring.apply_orders(orders), decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
         if not page.decisions and sender == self._source:  # it has lost its disk since

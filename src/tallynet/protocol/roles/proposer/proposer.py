@@ -264,6 +264,7 @@ class Proposer:
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
             leaving=leaving,
             join_nonces=nonces,
+            key_orders=self._changes.key_orders,
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
@@ -310,6 +311,8 @@ class Proposer:
         delay = self._timing.membership_delay_seconds if self.supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None
+        if self._changes.key_orders:
+            return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
         changes = self._select_changes(leader, leader.promised.members)
         if changes.joins or changes.removals or changes.leaving - self._epoch.layout.leaving:
             return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"

@@ -1,6 +1,7 @@
 """Joins and removals on their way to the proposer."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tallynet.protocol.chain.history import History
@@ -10,6 +11,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.interface import PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 # A removal that the proposer keeps refusing is dropped after this many seconds.
@@ -48,6 +50,8 @@ class MembershipAgent:
         self._joining: dict[int, _JoiningProcess] = {}
         self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
         self._removal_reply: RemovalReply | None = None
+        self._key_orders: tuple[KeyOrder, ...] = ()
+        self._keyring = history.keyring  # it authorizes every pending change
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
         self._requested_height = 0
         self._withdrawal_expiry = -math.inf  # until when the proposer may have older joins
@@ -58,6 +62,7 @@ class MembershipAgent:
         if self._removal_reply is not None and self._removal_reply.is_refused:
             self._removals = {}
         self._removal_reply = None
+        self._discard_unauthorized_changes()
         expiry = self._clock.now + REMOVAL_LIFETIME_SECONDS
         self._removals |= {removal.index: (removal, expiry) for removal in removals}
         self._retries = self._detector.create_retries()
@@ -76,10 +81,17 @@ class MembershipAgent:
         ):
             self._removal_reply = reply
 
+    def submit_key_orders(self, orders: Iterable[KeyOrder]) -> None:
+        """They do not expire, since the proposer has no reason to refuse them."""
+        merged = sorted({*self._key_orders, *orders}, key=lambda order: order.sequence)
+        self._key_orders = self._history.keyring.select_orders(merged)
+        self._retries = self._detector.create_retries()
+        self._clock.schedule_tick()
+
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
         if request.member.index != sender:
             raise RemoteProtocolError(f"peer {sender} asks to join as {request.member.index}")
-        self._verifier.require_signatures([request.member])
+        self._verifier.require_signatures([(self._history.keyring, request.member)])
         now, process = self._clock.now, self._joining.get(sender)
         if process is None or process.nonce != request.nonce:
             self._joining[sender] = _JoiningProcess(request.member, request.nonce, now, now)
@@ -92,13 +104,14 @@ class MembershipAgent:
         if epoch.registry.is_unused_index(self._identity.index):
             self._request_join()
             return
+        self._discard_unauthorized_changes()
         nonces = self._watch_joining_processes()
         if nonces != self._requested_nonces:
             self._requested_nonces, self._retries = nonces, self._detector.create_retries()
         is_withdrawing = (
             self._clock.now < self._withdrawal_expiry and self._requested_height == epoch.height
         )
-        if not (nonces or self._removals or is_withdrawing):
+        if not (nonces or self._removals or self._key_orders or is_withdrawing):
             return
         self._clock.schedule_tick()
         proposer = self._detector.select_peer(epoch.layout.iterate_proposers(epoch.height))
@@ -107,11 +120,22 @@ class MembershipAgent:
             if joins:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
-            if (removals := self._list_removals()) or joins or is_withdrawing:
+            if (removals := self._list_removals()) or joins or self._key_orders or is_withdrawing:
                 ages = (self._clock.now - self._joining[i].first_request_time for i in nonces)
                 age = int(max([0, *ages]))
-                request = ChangeRequest(epoch.height, joins, removals, nonces, age)
+                request = ChangeRequest(
+                    epoch.height, joins, removals, nonces, age, self._key_orders
+                )
                 self._outbox.send_message(proposer, request)
+
+    def _discard_unauthorized_changes(self) -> None:
+        """After a key order, the proposer would refuse a whole request for one such change."""
+        if (keyring := self._history.keyring) is self._keyring:
+            return
+        if keyring.operator_public_key != self._keyring.operator_public_key:
+            self._removals = {}
+        self._joining = {i: p for i, p in self._joining.items() if keyring.is_authorized(p.member)}
+        self._key_orders, self._keyring = keyring.select_orders(self._key_orders), keyring
 
     def _request_join(self) -> None:
         identity, layout = self._identity, self._history.epoch.layout

@@ -12,6 +12,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.registry import Registry
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
@@ -50,6 +51,7 @@ class PendingChanges:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self.start_time = math.inf
         self.removal_time = -math.inf  # of the last change to the requested removals
+        self.key_orders: tuple[KeyOrder, ...] = ()  # a decision always applies them
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
@@ -63,7 +65,9 @@ class PendingChanges:
         self._expiry = -math.inf  # of the last change
 
     def __bool__(self) -> bool:
-        return self._clock.now < self._expiry and bool(self._joins or self._removals)
+        return self._clock.now < self._expiry and bool(
+            self._joins or self._removals or self.key_orders
+        )
 
     def handle_request(self, contact: int, request: ChangeRequest) -> None:
         """The request replaces the changes that `contact` has requested before."""
@@ -72,7 +76,8 @@ class PendingChanges:
             self.start_time, self._joins, self._removals = now, {}, {}
         self.start_time = min(self.start_time, now - request.join_age_seconds)
         expiry = now + self._timing.demand_lease_seconds
-        if request.joins or request.removals:
+        self.key_orders = max(self.key_orders, request.key_orders, key=len)
+        if request.joins or request.removals or request.key_orders:
             self._expiry = expiry
         self._joins = {i: join for i, join in self._joins.items() if join.contact != contact}
         for member in request.joins:

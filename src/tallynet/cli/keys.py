@@ -1,0 +1,130 @@
+"""`tallynet keys`."""
+
+import time
+from pathlib import Path
+
+import click
+
+from tallynet.cli.membership import POLL_SECONDS, check_output_path, peer_option
+from tallynet.cli.options import (
+    EXISTING_DIRECTORY,
+    EXISTING_FILE,
+    OUTPUT_DIRECTORY,
+    OUTPUT_FILE,
+    SECONDS,
+)
+from tallynet.client import Client
+from tallynet.cluster import key_orders
+from tallynet.cluster.key_orders import format_key_id
+from tallynet.cluster.manifest import OPERATOR_KEY_NAME
+from tallynet.cluster.signer import open_signer
+from tallynet.errors import OperatorError
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.runtime.documents import read_document, write_document
+
+directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
+output_option = click.option(
+    "--output", type=OUTPUT_FILE, required=True, help="File for the signed orders."
+)
+
+
+@click.group()
+def keys() -> None:
+    """Manage the keys that sign joins and removals."""
+
+
+@keys.command("add")
+@directory_argument
+@click.argument("enrollment_directory", type=OUTPUT_DIRECTORY)
+@click.option(
+    "--capacity",
+    type=click.IntRange(min=1),
+    default=1_000,
+    help="Devices that the key can enroll. Each unused index enlarges sets of peers by one bit.",
+)
+@output_option
+@peer_option
+def add_key(
+    directory: Path, enrollment_directory: Path, capacity: int, output: Path, client: Client | None
+) -> None:
+    """Create ENROLLMENT_DIRECTORY, with a key that can only run `membership sign`."""
+    check_output_path(directory, output)
+    orders = key_orders.add_enrollment_key(directory, enrollment_directory, capacity, client)
+    _write_orders(output, orders)
+
+
+@keys.command("revoke")
+@directory_argument
+@click.argument("key_id")
+@output_option
+@peer_option
+def revoke_key(directory: Path, key_id: str, output: Path, client: Client | None) -> None:
+    """Revoke the enrollment key KEY_ID. The peers that it has enrolled stay."""
+    check_output_path(directory, output)
+    _write_orders(output, key_orders.revoke_enrollment_key(directory, key_id, client))
+
+
+@keys.command("rotate")
+@directory_argument
+@output_option
+@peer_option
+def rotate_key(directory: Path, output: Path, client: Client | None) -> None:
+    """Replace the operator key of DIRECTORY."""
+    check_output_path(directory, output)
+    _write_orders(output, key_orders.rotate_operator_key(directory, client))
+    click.echo(f"Back up the new {directory / OPERATOR_KEY_NAME}, together with the ledger.")
+
+
+@keys.command("list")
+@directory_argument
+@click.option("--output", type=OUTPUT_FILE, help="Write the signed orders again, to this file.")
+@peer_option
+def list_orders(directory: Path, output: Path | None, client: Client | None) -> None:
+    """List the key orders that the ledger of DIRECTORY has."""
+    with open_signer(directory, client) as signer:
+        orders, pending = signer.keyring.orders, signer.ledger.pending_orders
+    click.echo(f"genesis: operator key {format_key_id(signer.genesis.operator_public_key)}")
+    for order in orders:
+        click.echo(_describe_order(order) + " (not seen in a decision)" * (order in pending))
+    if output is not None:
+        check_output_path(directory, output)
+        write_document(output, orders)
+
+
+@keys.command("submit")
+@click.argument("peer_directory", type=EXISTING_DIRECTORY)
+@click.argument("orders_path", metavar="ORDERS", type=EXISTING_FILE)
+@click.option("--timeout", type=SECONDS, default=120.0, help="Longest wait for the decision.")
+def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> None:
+    """Submit signed ORDERS through the running peer of PEER_DIRECTORY, and wait for a decision."""
+    if not (orders := read_document(orders_path, tuple[KeyOrder, ...])):
+        raise OperatorError(f"{orders_path} has no key order")
+    client, deadline = Client.from_peer_directory(peer_directory), time.monotonic() + timeout
+    client.submit_key_orders(orders)
+    while (status := client.get_status()).key_sequence < orders[-1].sequence:
+        if time.monotonic() >= deadline:
+            raise OperatorError(
+                f"no decision has applied the orders after {timeout:g} s: "
+                f"{status.progress.reason}. The peer repeats them until it stops"
+            )
+        time.sleep(POLL_SECONDS)
+    client.submit_key_orders(orders)  # fails if another order has overtaken these
+    click.echo(f"The network has applied {_describe_order(orders[-1])}.")
+
+
+def _write_orders(output: Path, orders: list[KeyOrder]) -> None:
+    write_document(output, orders)
+    click.echo(
+        f"Signed {_describe_order(orders[-1])}.\n"
+        f"It takes effect with `tallynet keys submit PEER_DIRECTORY {output}`."
+    )
+
+
+def _describe_order(order: KeyOrder) -> str:
+    key_id, last_index = format_key_id(order.public_key), order.stop_index - 1
+    descriptions = {
+        "rotate": f"operator key {key_id}",
+        "enroll": f"enrollment key {key_id}, for peers {order.first_index} to {last_index}",
+        "revoke": f"revocation of enrollment key {key_id}",
+    }
+    return f"order {order.sequence}: {descriptions[order.action]}"

@@ -1,0 +1,143 @@
+"""A directory that can sign: the operator's, or that of an enrollment key."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from tallynet.client import Client
+from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
+from tallynet.cluster.manifest import OPERATOR_KEY_NAME, PEERS_NAME
+from tallynet.cluster.removals import iterate_decisions
+from tallynet.consensus.peer_set import MAX_PEER_INDEX
+from tallynet.errors import OperatorError
+from tallynet.protocol.environment.change_verifier import list_claims
+from tallynet.protocol.genesis import Genesis
+from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.signatures import SignedChange, sign_change
+from tallynet.runtime.database import DATABASE_NAME
+from tallynet.runtime.directory import GENESIS_NAME, STATE_NAME
+from tallynet.runtime.documents import parse_file
+from tallynet.runtime.files import sync_directory
+from tallynet.runtime.keys import KeyPair
+
+ENROLLMENT_KEY_NAME = "enrollment.key"
+NEXT_OPERATOR_KEY_NAME = "operator.key.next"  # until the ledger has the order that names it
+_RESPONSE_TIMEOUT_SECONDS = 5.0
+
+
+@dataclass(frozen=True)
+class Signer:
+    genesis: Genesis
+    ledger: Ledger
+    keyring: Keyring  # after all orders of the ledger, also those that are not submitted yet
+    private_key: bytes
+    indices: range  # those that it may sign
+
+    def sign_change(self, change: SignedChange) -> SignedChange:
+        return sign_change(change, self.private_key, self.keyring.genesis_digest)
+
+    def allocate_indices(self, count: int) -> range:
+        allocated = range(self.ledger.next_index, self.ledger.next_index + count)
+        if allocated.stop > self.indices.stop:
+            raise OperatorError(
+                f"this key has {self.indices.stop - allocated.start:,} unused indices; expected "
+                f"{count:,}. `tallynet keys add` creates an enrollment key with new ones"
+            )
+        self.ledger.next_index = allocated.stop
+        return allocated
+
+
+@contextlib.contextmanager
+def open_signer(
+    directory: Path, client: Client | None = None, *, needs_operator: bool = True
+) -> Iterator[Signer]:
+    """Yield the signer of `directory` under a lock, then save its ledger.
+
+    Publish a signature only after the block, so that a crash cannot leave an index unrecorded.
+    The ledger first learns the decisions of `client`, or else of a running peer of `directory`.
+    """
+    is_operator = needs_operator or not (directory / ENROLLMENT_KEY_NAME).exists()
+    if is_operator:
+        _require_operator_key(directory)
+    with contextlib.ExitStack() as resources:
+        resources.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        genesis = parse_file(directory / GENESIS_NAME, Genesis.decode_record)
+        ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(genesis)
+        _merge_decisions(directory, ledger, first_keyring, client)
+        keyring = ledger.build_keyring(first_keyring)
+        if is_operator:
+            private_key = _read_operator_key(directory, keyring)
+            indices = range(len(genesis.members), MAX_PEER_INDEX + 1)
+            reserved_stops = (order.stop_index for order in keyring.orders)
+            ledger.next_index = max([ledger.next_index, *reserved_stops])
+        else:
+            private_key, indices = _read_enrollment_key(directory, keyring)
+        ledger.next_index = ledger.find_next_index(indices)
+        yield Signer(genesis, ledger, keyring, private_key, indices)
+        write_ledger(directory, ledger)
+        if is_operator:
+            _read_operator_key(directory, ledger.build_keyring(first_keyring))
+
+
+def _require_operator_key(directory: Path) -> None:
+    if not (directory / OPERATOR_KEY_NAME).is_file():
+        raise OperatorError(
+            f"{directory} has no {OPERATOR_KEY_NAME}; this command needs the directory that "
+            "`tallynet cluster init` created"
+        )
+
+
+def _read_key(path: Path) -> KeyPair:
+    key = parse_file(path, Ed25519PrivateKey.from_private_bytes)
+    return KeyPair(key.private_bytes_raw(), key.public_key().public_bytes_raw())
+
+
+def _read_operator_key(directory: Path, keyring: Keyring) -> bytes:
+    """Complete a rotation that the ledger has, even if its command was interrupted."""
+    path, next_path = directory / OPERATOR_KEY_NAME, directory / NEXT_OPERATOR_KEY_NAME
+    if next_path.exists() and _read_key(next_path).public_key == keyring.operator_public_key:
+        next_path.replace(path)
+        sync_directory(directory)
+    if (key := _read_key(path)).public_key != keyring.operator_public_key:
+        raise OperatorError(
+            f"{path} is the key of another network, or is not of the same rotation as the ledger"
+        )
+    return key.private_key
+
+
+def _read_enrollment_key(directory: Path, keyring: Keyring) -> tuple[bytes, range]:
+    key = _read_key(path := directory / ENROLLMENT_KEY_NAME)
+    for order in keyring.enrollment_orders:
+        if order.public_key == key.public_key:
+            return key.private_key, range(order.first_index, order.stop_index)
+    raise OperatorError(f"{path} is revoked, or is the key of another network")
+
+
+def _merge_decisions(
+    directory: Path, ledger: Ledger, first_keyring: Keyring, client: Client | None
+) -> None:
+    genesis_digest = first_keyring.genesis_digest
+    if client is not None and client.get_status().genesis_digest != genesis_digest.hex():
+        raise OperatorError(f"the peer at {client.api_url} belongs to another network")
+    if (client := client or _find_running_peer(directory)) is not None:
+        for decision in iterate_decisions(client, ledger.merged_height):
+            claims = list_claims(first_keyring.apply_orders(ledger.applied_orders), [decision])
+            if not all(keyring.is_authorized(change) for keyring, change in claims):
+                raise OperatorError(f"decision {decision.height} has an invalid signature")
+            ledger.merge_decision(decision)
+
+
+def _find_running_peer(directory: Path) -> Client | None:
+    """Only a database that is open, or was left open, has a WAL."""
+    for path in directory.glob(f"{PEERS_NAME}/*/{STATE_NAME}/{DATABASE_NAME}-wal"):
+        with contextlib.suppress(OperatorError):
+            client = Client.from_peer_directory(path.parents[1], _RESPONSE_TIMEOUT_SECONDS)
+            if client.get_status().state == "ready":
+                return client
+    return None

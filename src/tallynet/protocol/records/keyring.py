@@ -1,0 +1,86 @@
+"""Which keys may sign joins and removals. It begins with the genesis, and decisions change it."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Self
+
+from tallynet.protocol.genesis import Genesis, Member
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.signatures import Change, verify_change
+
+
+@dataclass(frozen=True, eq=False)
+class Keyring:
+    genesis_digest: bytes
+    operator_public_key: bytes
+    orders: tuple[KeyOrder, ...] = ()  # all that were applied, oldest first
+
+    @classmethod
+    def from_genesis(cls, genesis: Genesis) -> Self:
+        return cls(genesis.compute_digest(), genesis.operator_public_key)
+
+    @property
+    def sequence(self) -> int:
+        return self.orders[-1].sequence if self.orders else 0
+
+    @cached_property
+    def enrollment_orders(self) -> tuple[KeyOrder, ...]:
+        """The orders of the enrollment keys that are not revoked."""
+        revoked = {order.public_key for order in self.orders if order.action == "revoke"}
+        return tuple(o for o in self.orders if o.action == "enroll" and o.public_key not in revoked)
+
+    def is_authorized(self, change: Change | KeyOrder | TallyPermission) -> bool:
+        """Return whether a key that may sign `change` has done so."""
+        if isinstance(change, KeyOrder) and change.sequence <= self.sequence:
+            return False
+        return self._find_signing_order(change) is not None or verify_change(
+            change, self.operator_public_key, self.genesis_digest
+        )
+
+    def apply_orders(self, orders: Iterable[KeyOrder]) -> "Keyring":
+        """The caller has verified `orders`."""
+        keyring = self
+        for order in orders:
+            is_rotation = order.action == "rotate"
+            public_key = order.public_key if is_rotation else keyring.operator_public_key
+            keyring = Keyring(self.genesis_digest, public_key, (*keyring.orders, order))
+        return keyring
+
+    def iterate_successors(self, orders: Iterable[KeyOrder]) -> Iterator["Keyring"]:
+        """Yield this keyring, and the one after each newer order, until an order is not signed."""
+        yield (keyring := self)
+        for order in orders:
+            if order.sequence > keyring.sequence:
+                if not keyring.is_authorized(order):
+                    return
+                yield (keyring := keyring.apply_orders([order]))
+
+    def select_orders(self, orders: Iterable[KeyOrder]) -> tuple[KeyOrder, ...]:
+        """Return those of `orders` that can be applied to this keyring."""
+        *_, keyring = self.iterate_successors(orders)
+        return keyring.orders[len(self.orders) :]
+
+    def find_proof(self, member: Member, orders: Iterable[KeyOrder]) -> tuple[KeyOrder, ...] | None:
+        """Return the orders that link `member` to the genesis, or None if none do.
+
+        This keyring and each of its successors by `orders` is tried. A peer that has not learned
+        the result from decisions needs it to accept the certificate.
+        """
+        for keyring in self.iterate_successors(orders):
+            if keyring.is_authorized(member):
+                signing_order = keyring._find_signing_order(member)
+                return tuple(
+                    o for o in keyring.orders if o.action == "rotate" or o == signing_order
+                )
+        return None
+
+    def _find_signing_order(self, change: object) -> KeyOrder | None:
+        if isinstance(change, Member):
+            for order in self.enrollment_orders:
+                if order.first_index <= change.index < order.stop_index and verify_change(
+                    change, order.public_key, self.genesis_digest
+                ):
+                    return order
+        return None
