@@ -94,10 +94,10 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
         if directory.genesis_digest != certificates.genesis.compute_digest():
             raise OperatorError(f"{peer_directory} already has a certificate of another network")
         config = directory.config
-        for member in certificates.members:
-            if member != config.member == replace(member, signature=config.member.signature):
+        for renewed in certificates.members:
+            if renewed != config.member == replace(renewed, signature=config.member.signature):
                 config = replace(
-                    config, member=member, key_orders=_find_proof(certificates, member)
+                    config, member=renewed, key_orders=_find_proof(certificates, renewed)
                 )
         _write_contacts(peer_directory, certificates)
         if config != directory.config:

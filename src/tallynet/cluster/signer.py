@@ -85,6 +85,16 @@ def open_signer(
             _read_operator_key(directory, ledger.build_keyring(first_keyring))
 
 
+def sign_as_operator(directory: Path, change: SignedChange) -> SignedChange:
+    """Sign something that the ledger does not record. `directory` may be read-only."""
+    _require_operator_key(directory)
+    first_keyring = Keyring.from_genesis(
+        parse_file(directory / GENESIS_NAME, Genesis.decode_record)
+    )
+    private_key = _read_operator_key(directory, read_ledger(directory).build_keyring(first_keyring))
+    return sign_change(change, private_key, first_keyring.genesis_digest)
+
+
 def _require_operator_key(directory: Path) -> None:
     if not (directory / OPERATOR_KEY_NAME).is_file():
         raise OperatorError(

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tallynet.client import Client
 from tallynet.cluster.creation import build_member
 from tallynet.cluster.enrollment import Certificates, JoinRequest
-from tallynet.cluster.signer import open_signer
+from tallynet.cluster.signer import open_signer, sign_as_operator
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.permission import TallyPermission
@@ -91,8 +91,7 @@ def sign_removals(
 
 def sign_tally_permission(directory: Path, round_number: int, reader: int) -> str:
     """Return the `permission` with which the peer `reader` serves the tally of a round."""
-    with open_signer(directory) as signer:
-        return signer.sign_change(TallyPermission(round_number, reader)).format_text()
+    return sign_as_operator(directory, TallyPermission(round_number, reader)).format_text()
 
 
 def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:

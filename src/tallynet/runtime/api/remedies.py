@@ -12,7 +12,7 @@ REMEDIES: Mapping[Cause, str] = {
     "diverged": "To follow their chain, stop this peer and move its state directory away.",
     "duplicate_key": "Stop the other copy, and restart this one. Each device needs its own key.",
     "duplicate_index": "Stop this peer, and make a new membership request.",
-    "not_registered": "Keep this peer running. To add it, a quorum must be online and know the key that has signed it.",
+    "not_registered": "Keep it running. A quorum must be online, and accept its signing key.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
     "no_quorum": "Start or reconnect the missing peers; removing them needs a quorum too.",
     "catching_up": "Wait. If this lasts, start more peers: one that has restarted counts for less.",
