@@ -27,3 +27,25 @@ request (`AttendanceRequest`), so only a peer with an open dashboard pays for th
 - A count goes up within 2 s of a change, and down with the regular replies, or at once if it crosses the quorum.
 - A warning for a missing quorum fired at every start of a network. Only a ready peer logs it now.
 - The warnings of healthy phones were gossip pings to random peers that cannot be dialled.
+
+## Measurements
+
+30 real peers, 18 of them outbound-only, idle, on a shared machine; one run. With 15 paused, all others reported
+`no_quorum` and the exact count after 44 s, and no longer 0.6 s after they resumed. With 15 killed, it took 0.5 s.
+
+`simulate-fleet --peers 300 --workload live_fleet --rounds 4 --cpu-scale 0`, rounds 3 and 4 (simulated):
+
+| | p99 to labels, median | mean upload | worst upload |
+| --- | --- | --- | --- |
+| before | 5.40 s | 2.12 V | 26.5 V |
+| with heartbeats | 5.48 s | 2.13 V | 26.9 V |
+
+## An idle phone
+
+Its wake-ups were the path monitor (once a second), and the ticks of the watch that pinged its parent. A heartbeat
+now watches only after a missing reply, and the monitor runs only for 10 s after any other frame. The cost is that
+a lost local address goes unnoticed until the next heartbeat, as a new public address always did. The disk writes
+were log lines about undialable peers.
+
+A phone may also delete old labels (`retained_label_rounds`). The digest in each decision keeps promise 1 for
+whatever it fetches again. It is off by default because the servers can then be lost without losing labels.

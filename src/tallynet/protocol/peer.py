@@ -101,6 +101,7 @@ class Peer:
         now: float,
         timing: Timing = DEFAULT_TIMING,
         read_unix_time: Callable[[], float] | None = None,
+        retained_label_count: int | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
         self._random = random = Random(seed)
@@ -110,6 +111,7 @@ class Peer:
         self._outbox = PeerOutbox(member.index)
         self._environment = environment = Environment(identity, self._clock, self._outbox)
         self.marks = self._outbox.marks
+        self._retained_label_count = retained_label_count  # None: all rounds
         self._disk = disk = Disk(reader)
         self._write_time = math.inf  # when the outstanding write began
         self._history = history = History(genesis, disk)
@@ -522,6 +524,8 @@ class Peer:
 
     def _truncate_tables(self) -> None:
         disk, history = self._disk, self._history
+        if self._retained_label_count is not None:
+            self._labels.truncate_labels(self._retained_label_count)
         disk.truncate_table(Table.VOTE, history.first_retained_round)
         first_retained_height = history.list_heights(history.first_retained_round).start
         disk.truncate_table(Table.FRAGMENT, first_retained_height)

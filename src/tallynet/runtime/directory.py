@@ -42,6 +42,15 @@ class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # Set if a router or a proxy forwards `member.port` to another port of this peer.
     listen_port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
     key_orders: KeyOrders = ()  # they link the key that has signed `member` to the genesis
+    # It bounds the labels on a phone's disk, at about 4 KB a round. It is unset because phones have
+    # the last copies if all servers are lost; set it where space matters. See journal/status.md.
+    retained_label_rounds: Annotated[int, Meta(ge=1)] | None = None
+
+    def __post_init__(self) -> None:
+        if self.retained_label_rounds is not None and self.member.accepts_inbound:
+            raise ValueError(
+                "retained_label_rounds is set; expected only for an outbound-only peer"
+            )
 
 
 class _Versioned(Struct):

@@ -46,7 +46,15 @@ class Driver:
         genesis, member = directory.genesis, directory.config.member
         self.directory = directory
         seed = secrets.randbits(128)
-        self.peer = Peer(genesis, member, storage, seed, time.monotonic(), read_unix_time=time.time)
+        self.peer = Peer(
+            genesis,
+            member,
+            storage,
+            seed,
+            time.monotonic(),
+            read_unix_time=time.time,
+            retained_label_count=directory.config.retained_label_rounds,
+        )
         authenticator = Authenticator(
             genesis,
             member,

@@ -37,6 +37,7 @@ class LabelStore:
         self._cached: dict[int, Labels] = {}  # least recently used first
         self._corrupt_rounds: set[int] = set()
         self._fetches = Fetches()
+        self._is_truncated = False
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
         # Return the codec of a round whose previous round has its labels here.
         self.get_codec = lru_cache(maxsize=2)(self._build_codec)
@@ -46,6 +47,8 @@ class LabelStore:
 
     def find_missing_round(self) -> int | None:
         """Return the first final round whose labels are not here."""
+        if self._is_truncated:
+            return 1
         while self._first_unchecked_round <= self._history.last_final_round:
             if not self.has_labels(self._first_unchecked_round):
                 return self._first_unchecked_round
@@ -94,6 +97,13 @@ class LabelStore:
         self._cache_labels(round_number, labels)
         self._fetches.pop(round_number, None)
         self._outbox.notify_progress()
+
+    def truncate_labels(self, retained_count: int) -> None:
+        """Delete the rounds before the keyframe that the last `retained_count` ones need."""
+        first_round = self._history.last_final_round - retained_count + 1
+        if (keyframe_round := first_round - first_round % KEYFRAME_INTERVAL) > 0:
+            self._disk.truncate_table(Table.LABELS, keyframe_round)
+            self._is_truncated, self._first_unchecked_round = True, 1
 
     def export_labels(self, round_number: int, has_previous: bool) -> EncodedLabels | None:
         """Return the labels in a form that a peer with or without the previous ones can decode."""
@@ -146,7 +156,7 @@ class LabelStore:
     def _find_missing_row(self, round_number: int) -> int | None:
         """Return the last round whose row is absent, and is needed to decode `round_number`.
 
-        The base of a delta is absent only if damage to the disk has destroyed it.
+        The base of a delta is absent only after damage to the disk, or `truncate_labels`.
         """
         while (
             round_number not in self._cached and not 0 < round_number < self._first_unchecked_round
