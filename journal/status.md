@@ -45,7 +45,7 @@ request (`AttendanceRequest`), so only a peer with an open dashboard pays for th
 Its wake-ups were the path monitor (once a second), and the ticks of the watch that pinged its parent. A heartbeat
 now watches only after a missing reply, and the monitor runs only for 10 s after any other frame. The cost is that
 a lost local address goes unnoticed until the next heartbeat, as a new public address always did. The disk writes
-were log lines about undialable peers.
+came with log lines, on the same few phones.
 
 A phone may also delete old labels (`retained_label_rounds`). The digest in each decision keeps promise 1 for
 whatever it fetches again. It is off by default because the servers can then be lost without losing labels.
