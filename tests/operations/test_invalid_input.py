@@ -8,12 +8,6 @@ import pytest
 
 from tallynet.protocol.messages.dispersal import Fragment, StoreFragments
 from tallynet.protocol.messages.frames import decode_messages, encode_messages
-from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
-from tallynet.protocol.records.cell_log import get_vote_id
-from tallynet.simulation.reference import hash_integers
-from tallynet.simulation.scenario import build_member
-from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import decode_fragments
 from tests.simulation.support import (
     PROBE_COUNT,
     admit_votes,
@@ -57,30 +51,6 @@ def test_replayed_messages_change_no_round():
     assert sorted(run_round(simulation, range(6)).counted) == list(range(6))
     for round_number in (1, 2):
         read_tally(simulation, 0, round_number)
-
-
-def test_any_registered_peer_can_read_the_vote_of_another():
-    members = [build_member(index, accepts_inbound=index > 0) for index in range(PEER_COUNT)]
-    simulation = start_network(members)
-    epoch, reader, voter = simulation.chain.epoch, 0, 1
-    (cell,) = epoch.layout.cells
-    vote = [probe % 5 for probe in range(PROBE_COUNT)]
-    simulation.clients[voter].set_vector(1, vote)
-    run_round(simulation, range(PEER_COUNT))
-    replies = []
-    simulation.hooks.on_send.append(
-        lambda _, destination, frame: replies.extend(frame if destination == reader else [])
-    )
-
-    request = FragmentsRequest(epoch.height + 1, epoch.height, voter, None)
-    for holder in cell.holders:
-        deliver_message(simulation, reader, holder, request)
-
-    fragments = [f for r in replies if isinstance(r, FragmentsReply) for f in r.fragments]
-    assert {fragment.vote_id for fragment in fragments} == {get_vote_id(hash_integers(vote))}
-    data_by_index = {fragment.fragment_index: fragment.data for fragment in fragments}
-    slices = decode_fragments(data_by_index, cell.slice_count, len(cell.holders))
-    assert VectorCodec(PROBE_COUNT, 5, None).decode_slices(slices).tolist() == vote
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs RLIMIT_AS")

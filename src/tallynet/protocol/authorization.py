@@ -1,32 +1,246 @@
-"""Which peer may send which message."""
+"""Which peer may send which message. `RULES` has one entry for each message type.
 
+A peer without a role can submit its own vote, read results, announce that it is there, and relay
+the operator's signed orders. A role counts for each of its candidates, since no peer can tell which
+of them the others reach. So a rule depends only on the chain, never on the failure detector.
+"""
+
+from collections.abc import Callable
 from functools import lru_cache
+from typing import Any
 
-from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.custody import Custody
+from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.genesis import Genesis
-from tallynet.protocol.messages.tallying import TaskRequest
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
+from tallynet.protocol.messages import (
+    cell_log,
+    dispersal,
+    history,
+    links,
+    membership,
+    monitoring,
+    relay,
+    reports,
+    tallying,
+)
+from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 
 
 class Authorizer:
-    def __init__(self, genesis: Genesis, history: History) -> None:
-        self._settings = genesis.settings
-        self._history = history
-        self._is_authorized = lru_cache(maxsize=8)(Keyring.is_authorized)
+    def __init__(
+        self, genesis: Genesis, index: int, chain: History, get_epoch: Callable[[int], Epoch]
+    ) -> None:
+        self.index = index
+        self.settings = genesis.settings
+        self.chain = chain
+        self._get_epoch = get_epoch
+        self._is_signed = lru_cache(maxsize=8)(Keyring.is_authorized)
+
+    def is_authorized(self, sender: int, message: Message) -> bool:
+        """A `TallyMessage` is judged at its subject height, and any other at this peer's height."""
+        epoch = self.chain.epoch
+        if isinstance(message, TallyMessage):
+            is_known = BOOTSTRAP_HEIGHT < message.subject_height <= epoch.height
+            if not is_known or sender not in epoch.registry.members:
+                return False
+            epoch = self._get_epoch(message.subject_height)
+        return RULES[type(message)](Sender(sender, epoch, self), message)
 
     def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
-        return self._settings.minimum_label_votes == 1 or (
+        return self.settings.minimum_label_votes == 1 or (
             permission is not None
             and permission.round_number == round_number
-            and self._is_authorized(self._history.keyring, permission)
+            and self._is_signed(self.chain.keyring, permission)
         )
 
-    def is_request_permitted(self, request: TaskRequest) -> bool:
-        if not BOOTSTRAP_HEIGHT < request.subject_height < self._history.height:
-            return True
-        decision = self._history.get_decision(request.subject_height)
-        return isinstance(decision.outcome, Final) and self.is_tally_permitted(
-            decision.round_number, request.permission
+
+class Sender:
+    """The roles of the peer `index` in `epoch`. "The cell" is that of the receiver."""
+
+    def __init__(self, index: int, epoch: Epoch, authorizer: Authorizer) -> None:
+        self.index = index
+        self._epoch = epoch
+        self._layout = epoch.layout
+        self._authorizer = authorizer
+
+    @property
+    def _custody(self) -> Custody:
+        return Custody(self._authorizer.chain, self._epoch)
+
+    def is_enrolled(self, _: Message) -> bool:
+        """The handshake has checked its certificate. It may have yet to join."""
+        return True
+
+    def is_registered(self, _: Message) -> bool:
+        return self.index in self._authorizer.chain.epoch.registry.members
+
+    def is_server(self, message: Message) -> bool:
+        """Return whether it can be chosen to relay, forward, merge, propose or repair."""
+        placement = self._authorizer.chain.epoch.layout.placement
+        return self.is_registered(message) and bool(
+            placement.is_inbound[self.index] or placement.is_preferred_holder[self.index]
         )
+
+    def is_proposer(self, _: Message) -> bool:
+        return self.index in self._layout.iterate_proposers(self._epoch.height)
+
+    def is_cell_voter(self, _: Message) -> bool:
+        cell = self._layout.get_cell(self._authorizer.index)
+        return cell is not None and self.index in cell.voters
+
+    def is_cell_holder(self, _: Message) -> bool:
+        cell = self._layout.get_cell(self._authorizer.index)
+        return cell is not None and self.index in cell.rule.members
+
+    def is_cell_leader(self, message: Message) -> bool:
+        """An outbound-only voter leads only itself: it reports that it reaches no holder."""
+        return self.is_cell_voter(message) and self.is_server(message)
+
+    def is_server_or_cell_voter(self, message: Message) -> bool:
+        return self.is_server(message) or self.is_cell_voter(message)
+
+    def is_server_or_named_voter(self, message: reports.VoteLost) -> bool:
+        return self.index == message.voter or self.is_server(message)
+
+    def is_server_or_voter_of_named_cell(
+        self, message: reports.CellReport | tallying.ClosedSetRequest | tallying.ClosedSetReply
+    ) -> bool:
+        cell = self._layout.get_cell(self.index)
+        return (cell is not None and cell.index == message.cell_index) or self.is_server(message)
+
+    def is_server_or_reporting_voter(self, message: reports.ForwardedReply) -> bool:
+        if isinstance(message.reply, reports.CellReport):
+            return self.is_server_or_voter_of_named_cell(message.reply)
+        return self.is_server(message)
+
+    def is_disperser(self, message: dispersal.StoreFragments) -> bool:
+        return self.is_cell_holder(message) or (
+            self.is_cell_voter(message)
+            and all(item.voter == self.index for item in message.fragments)
+        )
+
+    def is_cell_leader_or_named_voter(self, message: dispersal.DispersalRequest) -> bool:
+        is_named = self.index == message.voter and self.is_cell_voter(message)
+        return is_named or self.is_cell_leader(message)
+
+    def serves_node(self, message: relay.RelayReply) -> bool:
+        nodes = range(len(self._layout.ranked))
+        return message.node in nodes and self._serves(message.node, message)
+
+    def serves_parent_node(self, message: relay.RelayRequest | relay.RelayChunk) -> bool:
+        """A server can also take the place of a child, and so reach its grandchildren."""
+        if message.node >= len(self._layout.ranked):
+            return False
+        parent = self._layout.get_parent_node(message.node)
+        return self._serves(parent, message) or (
+            parent != ROOT_NODE and self._serves(self._layout.get_parent_node(parent), message)
+        )
+
+    def is_custodian(self, message: tallying.FragmentsRequest | tallying.RestoreRequest) -> bool:
+        return self.index == message.voter or self._custody.is_custodian(self.index, message.voter)
+
+    def is_custodian_or_refuses(self, message: tallying.RestoreReply) -> bool:
+        if (fragment := message.fragment) is None:
+            return True  # its only effect is that the sender is not asked again
+        return self.index == fragment.voter or self._custody.is_custodian(
+            self.index, fragment.voter
+        )
+
+    def is_executor(self, message: tallying.TaskResult) -> bool:
+        is_valid = self._epoch.graph.is_valid_edge(message.edge)
+        return is_valid and self.index in self._custody.iterate_executors(message.edge.task)
+
+    def is_consumer_or_reader(self, message: tallying.TaskRequest) -> bool:
+        """A reader gets only complete tallies, of a final round, and with any needed permission."""
+        authorizer, custody, graph = self._authorizer, self._custody, self._epoch.graph
+        edge, permission = message.edge, message.permission
+        if not graph.is_valid_edge(edge):
+            return False
+        if self._epoch.height < authorizer.chain.height:
+            if not custody.is_final:  # two attempts can differ by one vote
+                return False
+            if not authorizer.is_tally_permitted(self._epoch.round_number, permission):
+                return False
+            if graph.is_complete(edge.task) and (
+                permission is None or permission.reader == self.index
+            ):
+                return True
+        return any(
+            consumed == edge and self.index in custody.iterate_executors(consumer)
+            for consumer, consumed in graph.list_consumers(edge.task)
+        )
+
+    def _serves(self, node: int, message: Message) -> bool:
+        if node == ROOT_NODE:
+            return self.is_proposer(message)
+        return self.index in self._layout.iterate_node_candidates(node)
+
+
+RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
+    # Signs of life, results, and the operator's orders.
+    links.Ping: Sender.is_enrolled,
+    links.Pong: Sender.is_enrolled,
+    monitoring.Heartbeat: Sender.is_enrolled,
+    history.HistoryRequest: Sender.is_enrolled,
+    history.HistoryPage: Sender.is_enrolled,
+    history.Decided: Sender.is_enrolled,
+    history.LabelsRequest: Sender.is_enrolled,
+    history.LabelsReply: Sender.is_enrolled,
+    membership.JoinRequest: Sender.is_enrolled,
+    membership.ChangeRequest: Sender.is_registered,
+    history.FreshnessRequest: Sender.is_registered,
+    links.MeasurementRequest: Sender.is_registered,
+    monitoring.AttendanceRequest: Sender.is_registered,
+    membership.RemovalReply: Sender.is_server,
+    links.MeasurementReply: Sender.is_server,
+    monitoring.HeartbeatReply: Sender.is_server,
+    monitoring.AttendanceReply: Sender.is_proposer,
+    history.FreshnessReply: Sender.is_server_or_cell_voter,
+    # A vote on its way into the log of its cell.
+    dispersal.AdmitRequest: Sender.is_cell_voter,
+    dispersal.LeadRequest: Sender.is_cell_voter,
+    dispersal.Upload: Sender.is_cell_voter,
+    dispersal.DeltaUpload: Sender.is_cell_voter,
+    dispersal.StoreFragments: Sender.is_disperser,
+    dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
+    dispersal.UploadRequest: Sender.is_cell_holder,
+    dispersal.Receipts: Sender.is_cell_holder,
+    dispersal.CarryReply: Sender.is_cell_holder,
+    cell_log.CellReply: Sender.is_cell_holder,
+    cell_log.CellLogRequest: Sender.is_cell_holder,
+    cell_log.CellLogReply: Sender.is_cell_holder,
+    dispersal.Admission: Sender.is_cell_leader,
+    dispersal.ReceiptRequest: Sender.is_cell_leader,
+    dispersal.CellView: Sender.is_cell_leader,
+    dispersal.CarryRequest: Sender.is_cell_leader,
+    cell_log.CellRequest: Sender.is_cell_leader,
+    cell_log.CellAppend: Sender.is_cell_leader,
+    cell_log.CellAdopt: Sender.is_cell_leader,
+    cell_log.CellClosed: Sender.is_cell_leader,
+    reports.ProgressReport: Sender.is_cell_leader,
+    # Between the cells and the proposer.
+    reports.CellReport: Sender.is_server_or_voter_of_named_cell,
+    reports.CloseRequest: Sender.is_server,
+    reports.ProposerBlocked: Sender.is_server,
+    reports.CellUnreachable: Sender.is_server,
+    reports.ForwardedReply: Sender.is_server_or_reporting_voter,
+    reports.VoteLost: Sender.is_server_or_named_voter,
+    reports.ClosedSetLost: Sender.is_server,
+    # The decision.
+    relay.RelayRequest: Sender.serves_parent_node,
+    relay.RelayChunk: Sender.serves_parent_node,
+    relay.RelayReply: Sender.serves_node,
+    # Votes and tallies.
+    tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
+    tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,
+    tallying.FragmentsRequest: Sender.is_custodian,
+    tallying.FragmentsReply: Sender.is_server,
+    tallying.RestoreRequest: Sender.is_custodian,
+    tallying.RestoreReply: Sender.is_custodian_or_refuses,
+    tallying.TaskRequest: Sender.is_consumer_or_reader,
+    tallying.TaskResult: Sender.is_executor,
+}

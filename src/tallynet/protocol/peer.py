@@ -63,7 +63,6 @@ from tallynet.protocol.messages.links import MeasurementReply, MeasurementReques
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import ForwardedReply
-from tallynet.protocol.messages.tallying import TaskRequest
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.key_order import KeyOrder
@@ -123,10 +122,12 @@ class Peer:
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height)
         self._conflicts = ChainConflicts(environment, detector, random, history)
-        self._authorizer = Authorizer(genesis, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
             environment, detector, disk, random, history, self._labels
+        )
+        self._authorizer = Authorizer(
+            genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
         )
         self._bases = UploadBases(genesis.settings)
         self._catch_up = CatchUp(
@@ -143,6 +144,7 @@ class Peer:
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
+            Pong: lambda sender, _: self._detector.end_round_trip(sender),
             Heartbeat: self._heartbeats.handle_heartbeat,
             HeartbeatReply: self._heartbeats.handle_reply,
             Decided: self._handle_decided,
@@ -398,25 +400,32 @@ class Peer:
     # Messages
 
     def _dispatch_message(self, sender: int, message: Message) -> None:
-        attempt = self._attempt
-        if (handler := self._handlers.get(type(message))) is not None:
+        if (handler := self._select_handler(sender, message)) is None:
+            return
+        if sender == self._identity.index or self._authorizer.is_authorized(sender, message):
             handler(sender, message)
-        elif type(message) is Pong:
-            self._detector.end_round_trip(sender)
-        elif message.height > self._history.height:
-            if message.height == self._history.height + 1:
+        else:  # no error: a correct peer can be late in learning that its role has ended
+            self._outbox.count_mark(Mark.MESSAGE_REFUSED)
+
+    def _select_handler(self, sender: int, message: Message) -> Callable[[int, Any], None] | None:
+        """Return None for a message that is of no use at this peer's height, or not yet."""
+        height = self._history.height
+        if (handler := self._handlers.get(type(message))) is not None:
+            return handler
+        if message.height > height:
+            if message.height == height + 1:
                 self._early.append((sender, message))
         elif isinstance(message, TallyMessage):
-            if sender in self.registry.members and (
-                type(message) is not TaskRequest or self._authorizer.is_request_permitted(message)
-            ):
-                self._height_states.handle_message(sender, message)
-        elif message.height < self._history.height:
+            # The sender may not know yet that the attempt has ended.
+            if not message.height == message.subject_height < height:
+                return self._height_states.handle_message
+        elif message.height < height:
             # Other senders notice that they are behind by pinging.
             if type(message) is FreshnessRequest:
-                self._outbox.send_message(sender, Pong(self._history.height))
-        elif attempt is not None and sender in attempt.epoch.registry.members:
-            attempt.handlers[type(message)](sender, message)
+                self._outbox.send_message(sender, Pong(height))
+        elif self._attempt is not None:
+            return self._attempt.handlers[type(message)]
+        return None
 
     def _dispatch_stored_message(self, sender: int, message: Message) -> None:
         """Handle a message whose connection is no longer at hand to be closed for an error."""

@@ -1,6 +1,7 @@
 """The course of one run: faults, then progress with a bare quorum, then recovery of all peers."""
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.faults import FaultInjector
@@ -58,6 +59,8 @@ class Phases:
         for decision in simulation.chain.decisions:
             if isinstance(decision.outcome, Abort):
                 raise ViolationError("fault_free", f"an attempt is aborted: {decision}")
+        if simulation.count_marks()[Mark.MESSAGE_REFUSED]:
+            raise ViolationError("fault_free", "a peer has refused a message for its sender's role")
 
     def _run_safety_phase(self) -> None:
         simulation, scenario = self._simulation, self._scenario

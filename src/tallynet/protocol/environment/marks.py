@@ -10,6 +10,7 @@ class Mark(enum.Enum):
     SUSPICION_CLEARED = enum.auto()
     DISK_FOUND_EMPTY = enum.auto()
     CHAIN_CONFLICT = enum.auto()
+    MESSAGE_REFUSED = enum.auto()
     HISTORY_FETCHED = enum.auto()
     LABELS_FETCHED = enum.auto()
     CLOSED_SET_FETCHED = enum.auto()

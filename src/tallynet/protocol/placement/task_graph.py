@@ -6,7 +6,7 @@
     GATHER  concatenates up to `gather_radix` ranges; the last one runs on the proposer
 
 The inputs of a task cover disjoint cells or disjoint probes, and each is a pure function of the
-closed sets. So any peer can run any task, any number of times, and no vote is added twice.
+closed sets. So a task can run on several peers, any number of times, and no vote is added twice.
 """
 
 import bisect
@@ -94,6 +94,10 @@ class TaskGraph:
     def get_kind(self, task: Task) -> TaskKind:
         return self._stages[task.stage].kind
 
+    def is_complete(self, task: Task) -> bool:
+        """Return whether the output of `task` covers every cell."""
+        return task.stage >= self._tally_stage
+
     def get_range(self, task: Task) -> tuple[int, int]:
         bounds = self._stages[task.stage].part_bounds
         return bounds[task.part], bounds[task.part + 1]
@@ -177,9 +181,9 @@ class TaskGraph:
             yield from self._layout.iterate_proposers(height)
         elif stage.kind is TaskKind.LABEL:  # on the peer that has its input
             yield from self.iterate_executors(task._replace(stage=task.stage - 1), height)
+        elif stage.kind is TaskKind.COUNT:  # it reads votes, which stay with their holders
+            yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
         else:
-            if stage.kind is TaskKind.COUNT:
-                yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
             ordinal = task.group * stage.part_count + task.part
             yield from self._layout.iterate_workers(stage.first_worker + ordinal)
 

@@ -19,7 +19,6 @@ from tallynet.protocol.messages.tallying import (
     TaskRequest,
     TaskResult,
 )
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
@@ -97,10 +96,6 @@ class HeightStates:
 
     def handle_message(self, sender: int, message: TallyMessage) -> None:
         height = message.subject_height
-        if not BOOTSTRAP_HEIGHT < height <= self._history.height:
-            return
-        if message.height == height < self._history.height:
-            return  # the sender does not know yet that the attempt has ended
         match message:
             case ClosedSetRequest():
                 self.get_store(height).handle_closed_set_request(sender, message)

@@ -34,7 +34,6 @@ from tallynet.protocol.placement.delegation import (
     MAX_BATCHED_SLICE_BYTES,
     get_delegates,
     iterate_delegates,
-    needs_delegate,
 )
 from tallynet.protocol.placement.layout import Cell, rotate_items
 from tallynet.protocol.records.cell_log import VoteId
@@ -85,7 +84,8 @@ class FragmentReconstruction:
         self._store = store
         self._codec = codec
         self._retries = detector.create_retries()
-        self._sources: dict[int, int] = {}  # by voter: the peer that was asked last
+        # By (voter, current height), which can change the candidates: the peer that was asked last.
+        self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
         self._dispersed: dict[tuple[int, VoteId | None], list[bytes]] = {}  # by (voter, vote id)
         self._refusers: set[int] = set()
@@ -105,7 +105,7 @@ class FragmentReconstruction:
     ) -> None:
         """Have the fragment added to the store. Repeat the call on every tick until it is."""
         cell = self._store.get_voter_cell(voter)
-        current = self._sources.get(voter)
+        current = self._sources.get(key := (voter, self._store.current_height))
         request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
         source = self._detector.select_substitute(
             self._iterate_sources(cell, voter, vote_id),
@@ -116,7 +116,7 @@ class FragmentReconstruction:
         if source is None:
             self._report_exhausted_sources(voter)
             return
-        self._sources[voter] = source
+        self._sources[key] = source
         if self._retries.should_transmit((voter, fragment_index), source):
             request = RestoreRequest(
                 self._store.current_height,
@@ -195,7 +195,7 @@ class FragmentReconstruction:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
         delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
-        candidates = itertools.chain(delegates, self._store.iterate_repairers(cell))
+        candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
         holders = (peer for peer in candidates if peer not in self._refusers)
         is_small = self._store.estimate_fragment_bytes(voter, vote_id) <= MAX_BATCHED_SLICE_BYTES
         has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)

@@ -16,6 +16,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.reports import ClosedSetLost
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
@@ -51,7 +52,7 @@ class _Job:
     unreachable: PeerSet = NO_PEERS
     is_substitute_allowed: bool = True
     permission: TallyPermission | None = None
-    executors: dict[Edge, int] = field(default_factory=dict)  # of the inputs, as last selected
+    executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
@@ -131,7 +132,6 @@ class TaskRunner:
         return None if tally is None else tally.select_rows(start, stop)
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
-        self._check_edge(request.edge)
         job = self._get_job(request.edge.task)
         job.subscribers[sender, request.edge] = 0 if self._is_current else request.job_id
         job.is_substitute_allowed = request.is_substitute_allowed
@@ -140,7 +140,6 @@ class TaskRunner:
         self._publish_output(job)
 
     def handle_result(self, sender: int, result: TaskResult) -> None:
-        self._check_edge(result.edge)
         if result.voter_count > len(self._epoch.registry.members):
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; there are fewer peers")
         if self._find_waiting_jobs(result.edge):
@@ -154,10 +153,6 @@ class TaskRunner:
                 self._request_inputs(job)
             elif job.task is None:
                 self._remove_job(key)
-
-    def _check_edge(self, edge: Edge) -> None:
-        if not self._graph.is_valid_edge(edge):
-            raise RemoteProtocolError(f"{edge} is not in the graph of height {self._epoch.height}")
 
     def _get_job(self, task: Task) -> _Job:
         return self._jobs.get(task) or self._add_job(task, self._graph.list_inputs(task))
@@ -223,11 +218,16 @@ class TaskRunner:
     def _request_input(self, job: _Job, edge: Edge) -> None:
         height, unreachable = self._epoch.height, job.unreachable
         if job.is_substitute_allowed:
-            candidates = self._graph.iterate_executors(edge.task, height)
+            candidates = self._store.custody.iterate_executors(edge.task)
+            key = (edge, self._store.current_height)  # a decision can change the candidates
             executor = self._detector.select_substitute(
-                candidates, job.executors.get(edge), job.demand_start if self._is_current else None
+                candidates, job.executors.get(key), job.demand_start if self._is_current else None
             )
-            job.executors[edge] = executor = self._index if executor is None else executor
+            if executor is None:
+                if self._graph.get_kind(edge.task) is TaskKind.COUNT:
+                    self._store.report_loss(ClosedSetLost(height, edge.task.group))
+                return
+            job.executors[key] = executor
         elif not self._detector.watch_peer(executor := self._get_owner(edge.task)):
             return
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:

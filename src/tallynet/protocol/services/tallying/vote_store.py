@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from functools import cached_property
 from random import Random
 
+from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.vote_ids import read_archived_set
 from tallynet.protocol.environment.detector import FailureDetector
@@ -52,6 +53,7 @@ class VoteStore:
         self._disk = disk
         self._random = random
         self.epoch = epoch
+        self.custody = Custody(history, epoch)
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
         self._unsaved: list[Fragment] = []

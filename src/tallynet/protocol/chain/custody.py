@@ -1,0 +1,60 @@
+"""Which peers work on the votes of one height. Requesters and receivers both follow this."""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.placement import mix_integers
+from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT
+from tallynet.protocol.placement.task_graph import Task, TaskKind
+
+
+class Custody:
+    """The roles of `epoch`. Once its round is final, current peers succeed those that are gone."""
+
+    def __init__(self, history: History, epoch: Epoch) -> None:
+        self._history = history
+        self._epoch = epoch
+
+    @property
+    def is_final(self) -> bool:
+        history, epoch = self._history, self._epoch
+        is_round_final = epoch.round_number <= history.last_final_round
+        return is_round_final and epoch.height == history.list_heights(epoch.round_number)[-1]
+
+    def is_custodian(self, peer: int, voter: int) -> bool:
+        """Return whether `peer` may have the fragments of `voter`, and so its whole vote."""
+        if (cell := self._epoch.layout.get_cell(voter)) is None:
+            return False
+        if peer in cell.rule.members or peer in self.iterate_successors(cell):
+            return True
+        # The holders of the open attempt carry over the votes of its aborted ones.
+        current = self._history.epoch
+        new_cell = current.layout.get_cell(voter)
+        is_open = self._epoch.round_number == current.round_number
+        return is_open and new_cell is not None and peer in new_cell.rule.members
+
+    def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
+        """Yield the peers that may repair a fragment of `cell`, from that of `first_index` on.
+
+        There are none while the last decision lists enough of the holders as present.
+        """
+        layout, count = self._history.epoch.layout, len(cell.holders)
+        present = cell.rule.members & (layout.reachable - layout.leaving)
+        if not self.is_final or len(present) >= cell.required_fragment_count:
+            return
+        for index in (*range(first_index, count), *range(first_index)):
+            if cell.holders[index] not in present:
+                repairers = layout.iterate_repairers(self._epoch.height, cell.index, index)
+                yield from islice(repairers, REPAIRER_CHOICE_COUNT)
+
+    def iterate_executors(self, task: Task) -> Iterator[int]:
+        epoch, graph = self._epoch, self._epoch.graph
+        yield from graph.iterate_executors(task, epoch.height)
+        if graph.get_kind(task) is TaskKind.LABEL:
+            task = task._replace(stage=task.stage - 1)
+        if graph.get_kind(task) is TaskKind.COUNT:
+            yield from self.iterate_successors(epoch.layout.cells[task.group], task.part)
+        elif self.is_final:
+            yield from self._history.epoch.layout.iterate_workers(mix_integers(*task))

@@ -1,0 +1,214 @@
+"""Each message type is handled only from a peer with the right role."""
+
+import pytest
+from msgspec.structs import fields
+
+from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.protocol.authorization import RULES
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.frames import MESSAGE_TYPES
+from tallynet.protocol.messages.tallying import (
+    FragmentsReply,
+    FragmentsRequest,
+    TaskRequest,
+    TaskResult,
+)
+from tallynet.protocol.placement.task_graph import Edge, Task
+from tallynet.protocol.records.permission import TallyPermission
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    admit_votes,
+    deliver_message,
+    join_peers,
+    read_tally,
+    run_round,
+    start_network,
+)
+
+SERVER_COUNT, PEER_COUNT = 8, 16
+
+# The receiver is a holder. A message that names a voter, a cell or a task names one of its cell.
+ENROLLED = {"unregistered", "other_phone", "phone", "other_holder", "holder"}
+REGISTERED = ENROLLED - {"unregistered"}
+SERVERS = {"other_holder", "holder"}
+CELL = {"phone", "holder"}
+HOLDERS = {"holder"}
+TYPES_BY_ROLES = [
+    (
+        ENROLLED,
+        "Ping Pong Heartbeat Decided HistoryRequest HistoryPage LabelsRequest LabelsReply"
+        " JoinRequest",
+    ),
+    (REGISTERED, "ChangeRequest FreshnessRequest MeasurementRequest AttendanceRequest"),
+    (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
+    (
+        SERVERS,
+        "MeasurementReply HeartbeatReply AttendanceReply CloseRequest ProposerBlocked"
+        " CellUnreachable ForwardedReply VoteLost ClosedSetLost RelayRequest RelayChunk RelayReply"
+        " RemovalReply FragmentsReply TaskRequest",
+    ),
+    (CELL, "AdmitRequest LeadRequest Upload DeltaUpload"),
+    (
+        HOLDERS,
+        "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
+        " CellRequest CellAppend CellAdopt CellClosed CellReply CellLogRequest CellLogReply"
+        " ReceiptRequest CellView"
+        " ProgressReport FragmentsRequest RestoreRequest RestoreReply TaskResult",
+    ),
+]
+EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}
+
+
+def start_two_cells(**settings):
+    members = [
+        build_member(index, accepts_inbound=index < SERVER_COUNT) for index in range(PEER_COUNT)
+    ]
+    return start_network(members, FIXED_RATES, holders_per_cell=4, **settings)
+
+
+def find_roles(simulation):
+    """Return the receiver, and a peer for each role."""
+    cell, other_cell = simulation.chain.epoch.layout.cells
+    return cell.holders[0], {
+        "unregistered": 99,
+        "other_phone": other_cell.other_voters[0],
+        "phone": cell.other_voters[0],
+        "other_holder": other_cell.holders[0],
+        "holder": cell.holders[1],
+    }
+
+
+def build_edge(epoch, stage):
+    return Edge(task := Task(stage, 0, 0), *epoch.graph.get_range(task))
+
+
+def build_message(message_type, epoch):
+    """Only the fields that can decide about a role have values."""
+    voter = epoch.layout.cells[0].other_voters[1]
+    fragment = Fragment(voter, bytes(8), 0, b"")
+    values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
+    values |= {"voter": voter, "fragment": fragment, "fragments": [fragment]}
+    values |= {"edge": build_edge(epoch, 0)}
+    names = [field.name for field in fields(message_type) if field.required or field.name in values]
+    return message_type(**{name: values.get(name) for name in names})
+
+
+def list_replies(simulation, sender, receiver, request, reply_type):
+    replies = []
+
+    def record_replies(process, destination, frame):
+        if (process.index, destination) == (receiver, sender):
+            replies.extend(message for message in frame if type(message) is reply_type)
+
+    simulation.hooks.on_send.append(record_replies)
+    deliver_message(simulation, sender, receiver, request)
+    simulation.scheduler.advance_time(5)
+    simulation.hooks.on_send.remove(record_replies)
+    return replies
+
+
+@pytest.fixture(scope="module")
+def idle_network():
+    return start_two_cells()
+
+
+def test_every_message_type_has_a_rule():
+    assert set(RULES) == set(MESSAGE_TYPES)
+    assert set(EXPECTED_ROLES) == {message_type.__name__ for message_type in MESSAGE_TYPES}
+
+
+@pytest.mark.parametrize("message_type", MESSAGE_TYPES, ids=lambda item: item.__name__)
+def test_message_from_a_wrong_role_is_refused(idle_network, message_type):
+    receiver, senders = find_roles(idle_network)
+    peer = idle_network.nodes[receiver].process.peer
+    message = build_message(message_type, idle_network.chain.epoch)
+    roles = {role for role in senders if peer._authorizer.is_authorized(senders[role], message)}
+    assert roles == EXPECTED_ROLES[message_type.__name__]
+
+    for role in ENROLLED - roles:  # a handler would fail on the fields that have no value
+        refusal_count = peer.marks[Mark.MESSAGE_REFUSED]
+        peer.handle_message(senders[role], peer.tag_message(message), peer._clock.now)
+        assert peer.marks[Mark.MESSAGE_REFUSED] == refusal_count + 1
+        assert not peer.collect_effects().messages
+
+
+@pytest.mark.parametrize("state", ["open", "aborted", "final"])
+def test_only_holders_of_its_cell_get_the_fragments_of_a_vote(state):
+    simulation = start_two_cells()
+    (receiver, senders), epoch = find_roles(simulation), simulation.chain.epoch
+    voter = epoch.layout.cells[0].other_voters[1]
+    admit_votes(simulation, [voter])
+    if state == "aborted":
+        simulation.request_removal(simulation.nodes[receiver].process, [99])
+        simulation.wait_until(lambda: simulation.chain.epoch.attempt == 2, 300, "the abort")
+        simulation.wait_for_catch_up(range(PEER_COUNT), 90)
+    elif state == "final":
+        run_round(simulation, range(PEER_COUNT))
+    current = simulation.chain.epoch
+    assert (current.height > epoch.height) == (state != "open")
+    request = FragmentsRequest(current.height, epoch.height, voter, None)
+
+    served = {
+        sender
+        for sender in set(range(PEER_COUNT)) - {receiver}
+        if list_replies(simulation, sender, receiver, request, FragmentsReply)
+    }
+
+    carriers = current.layout.get_cell(voter).holders if state == "aborted" else ()
+    expected = {voter, *epoch.layout.cells[0].holders, *carriers} - {receiver}
+    assert served == expected and senders["phone"] not in served
+
+
+@pytest.mark.parametrize("minimum_label_votes", [1, 3])
+def test_phone_gets_only_a_complete_tally_and_only_with_any_needed_permission(minimum_label_votes):
+    simulation = start_two_cells(minimum_label_votes=minimum_label_votes)
+    epoch, reader = simulation.chain.epoch, find_roles(simulation)[1]["phone"]
+    run_round(simulation, range(PEER_COUNT))
+    partial_edge, complete_edge = build_edge(epoch, 0), build_edge(epoch, 1)
+    job_ids = iter(range(1, 100))
+
+    def is_served(edge, permission):
+        executor = next(epoch.graph.iterate_executors(edge.task, epoch.height))
+        heights = (epoch.height + 1, epoch.height)
+        request = TaskRequest(*heights, edge, NO_PEERS, next(job_ids), True, permission)
+        return bool(list_replies(simulation, reader, executor, request, TaskResult))
+
+    permission = simulation.sign_change(TallyPermission(1, reader))
+    assert is_served(complete_edge, permission)
+    assert not is_served(partial_edge, permission) and not is_served(partial_edge, None)
+    assert is_served(complete_edge, None) == (minimum_label_votes == 1)
+    if minimum_label_votes > 1:
+        others = [simulation.sign_change(TallyPermission(*item)) for item in [(2, reader), (1, 0)]]
+        assert not any(
+            is_served(complete_edge, item) for item in [TallyPermission(1, reader), *others]
+        )
+
+
+def test_server_gets_no_part_of_a_tally_without_the_permission():
+    simulation = start_two_cells(minimum_label_votes=3)
+    epoch, (receiver, senders) = simulation.chain.epoch, find_roles(simulation)
+    run_round(simulation, range(PEER_COUNT))
+    request = TaskRequest(epoch.height + 1, epoch.height, build_edge(epoch, 0), NO_PEERS, 1, True)
+
+    assert not list_replies(simulation, senders["other_holder"], receiver, request, TaskResult)
+
+
+def test_reader_of_a_tally_counts_no_vote_after_the_holders_are_replaced():
+    members = [build_member(index, accepts_inbound=index < 3) for index in range(8)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(8))
+    join_peers(simulation, 3)
+    simulation.request_removal(simulation.nodes[8].process, range(3))
+    simulation.wait_until(lambda: len(simulation.chain.epoch.registry.removed) == 3, 600, "removal")
+    simulation.stop_peers(range(3))
+    simulation.wait_for_catch_up(range(3, 11), 90)
+    received_types = set()
+    simulation.hooks.on_receive.append(
+        lambda process, _, frame: received_types.update(map(type, frame * (process.index == 7)))
+    )
+
+    read_tally(simulation, 7, 1)
+
+    assert TaskResult in received_types and FragmentsReply not in received_types
