@@ -7,7 +7,7 @@ import pytest
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.cell_log import CellReply
-from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.messages.dispersal import AdmitRequest, CarryRequest, StoreFragments
 from tallynet.protocol.messages.reports import VoteLost
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
@@ -40,6 +40,24 @@ def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
 
     assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
     assert offline_voter in final_round.counted
+
+
+def test_vote_is_carried_if_its_voter_loses_its_disk_while_it_submits_again():
+    simulation = start_network(8)
+    voter = simulation.chain.epoch.layout.cells[0].holders[-1]
+    backup = simulation.nodes[voter].storage.copy_contents()
+    admit_votes(simulation, [voter])
+    simulation.network.lost_types = {StoreFragments}
+    simulation.request_removal(simulation.nodes[0].process, [99])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), 300, "the abort")
+    simulation.scheduler.advance_time(1)  # the new leader has only the voter's announcement
+    simulation.nodes[voter].replace_storage(backup)
+    simulation.network.lost_types = {StoreFragments, CarryRequest}  # while the voter is suspected
+    start_peers(simulation, [voter])
+    simulation.scheduler.advance_time(5)
+    simulation.network.lost_types = set()
+
+    assert voter in run_round(simulation, set(range(8)) - {voter}).counted
 
 
 @pytest.mark.parametrize("peer_count", [1, 2, 3, 5, 24])

@@ -297,7 +297,6 @@ class Attempt:
             self._disperser.handle_request(sender, request)
 
     def _handle_upload_request(self, sender: int, request: UploadRequest) -> None:
-        """The sender was asked to disperse a vote that it does not have."""
         self._uploader.handle_upload_request(sender, request)
         self.cell_leader.handle_upload_request(sender, request)
 

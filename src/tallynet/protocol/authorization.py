@@ -117,6 +117,9 @@ class Sender:
             return self.is_server_or_voter_of_named_cell(message.reply)
         return self.is_server(message)
 
+    def is_cell_holder_or_own_voter(self, message: dispersal.UploadRequest) -> bool:
+        return self.is_cell_voter(message) if message.is_own else self.is_cell_holder(message)
+
     def is_disperser(self, message: dispersal.StoreFragments) -> bool:
         return self.is_cell_holder(message) or (
             self.is_cell_voter(message)
@@ -207,7 +210,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.DeltaUpload: Sender.is_cell_voter,
     dispersal.StoreFragments: Sender.is_disperser,
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
-    dispersal.UploadRequest: Sender.is_cell_holder,
+    dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,
     dispersal.Receipts: Sender.is_cell_holder,
     dispersal.CarryReply: Sender.is_cell_holder,
     cell_log.CellReply: Sender.is_cell_holder,

@@ -40,7 +40,9 @@ class Upload(AttemptMessage, tag=13):
 
 
 class UploadRequest(AttemptMessage, tag=14):
-    pass
+    """The sender was asked to disperse a vote that it does not have."""
+
+    is_own: bool = False  # it is the voter, and has lost its disk since it announced the vote
 
 
 class DeltaUpload(AttemptMessage, tag=31):

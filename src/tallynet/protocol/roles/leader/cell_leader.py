@@ -151,7 +151,7 @@ class CellLeader:
         self._migrations.handle_reply(sender, reply)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
-        self._tracker.withdraw_announcements(sender)
+        self._tracker.withdraw_announcements(sender, request.is_own)
 
     def handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
         expiry = self._clock.now + self._timing.max_request_gap_seconds

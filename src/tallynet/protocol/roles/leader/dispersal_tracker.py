@@ -54,10 +54,11 @@ class DispersalTracker:
             self._receipts[voter, vote_id].progress_time = self.progress_time = self._clock.now
         self._check_vote(voter)
 
-    def withdraw_announcements(self, holder: int) -> None:
-        """Forget the carried votes of a restarted `holder`, so that they are requested again."""
-        for voter in [v for v, (_, peer) in self.announced.items() if peer == holder != v]:
-            del self.announced[voter]
+    def withdraw_announcements(self, announcer: int, is_own: bool) -> None:
+        """Forget the lost vote of `announcer`, or those it carried, to have them carried anew."""
+        for voter, (_, peer) in list(self.announced.items()):
+            if peer == announcer and (voter == announcer) == is_own:
+                del self.announced[voter]
 
     def list_pending_voters(self, admitted: Admissions) -> list[int]:
         """Return the voters whose announced votes may yet become durable."""

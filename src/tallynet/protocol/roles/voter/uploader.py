@@ -99,7 +99,7 @@ class Uploader:
             self._outbox.send_message(self._delegate, request)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
-        if sender == self._delegate:
+        if sender == self._delegate and not request.is_own:
             self._outbox.count_mark(Mark.VOTE_UPLOADED_AGAIN)
             self._bases.remove_base((self._index, sender))
             self._delegate = None

@@ -14,7 +14,12 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
-from tallynet.protocol.messages.dispersal import Admission, AdmitRequest, DispersalRequest
+from tallynet.protocol.messages.dispersal import (
+    Admission,
+    AdmitRequest,
+    DispersalRequest,
+    UploadRequest,
+)
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
 from tallynet.protocol.records.serialization import encode_value
@@ -128,7 +133,9 @@ class Voter:
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
 
     def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
-        if self._saved is not None and request.vote_id == get_vote_id(self._saved.digest):
+        if self._saved is None:
+            self._outbox.send_message(sender, UploadRequest(self._epoch.height, is_own=True))
+        elif request.vote_id == get_vote_id(self._saved.digest):
             self._should_disperse = True
             self._uploader.handle_dispersal_request(request)
             self._clock.schedule_check(self._clock.now)
