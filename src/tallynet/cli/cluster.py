@@ -189,6 +189,9 @@ def print_status(selection: Cluster, as_json: bool) -> None:
     for peer in status.peers:
         if peer.error is not None:
             click.echo(f"Peer {peer.index}: {peer.error}")
+        elif peer.state == "ready" and peer.status and peer.status.first_missing_round:
+            round_number = peer.status.first_missing_round
+            click.echo(f"Peer {peer.index}: still copying round {round_number}; replace no disk.")
     state_counts = Counter(peer.state for peer in status.peers)
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
     click.echo(status.explanation)

@@ -191,9 +191,10 @@ class LabelStore:
         epoch, now = self._history.epoch, self._clock.now
         yield from epoch.layout.iterate_sources(self._index, now)
         start_time = now - self._environment.identity.timing.demand_lease_seconds
-        for index, member in epoch.registry.members.items():
-            if not member.accepts_inbound and self._detector.was_heard_since(index, start_time):
-                yield index
+        is_inbound = epoch.layout.placement.is_inbound
+        for peer in epoch.registry.indices:
+            if not is_inbound[peer] and self._detector.was_heard_since(peer, start_time):
+                yield peer
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:
         row = self._disk.read_row(Key(Table.LABELS, round_number))
