@@ -62,6 +62,9 @@ _wiped_cell = configure_model("cell_log", ONE_KIND, N=3, WIPE_PEERS={0, 1})
 _freshness = configure_model(
     "freshness", INITIAL, N=3, BALLOTS=3, ROLLBACK_PEERS={0}, WIPE_PEERS={0}, RESTART_PEERS={0}
 )
+_POLLS, _NONCES = "WITH_REPEATED_POLLS", "WITH_NONCE_IN_DECISION"
+_polled_freshness = configure_model("freshness", _POLLS, N=3, RESTART_PEERS={0})
+_named_freshness = configure_model("freshness", _NONCES, N=3, RESTART_PEERS={0})
 _membership = configure_model("membership", N=5)
 _GROWTH = {
     "GENESIS_REGISTRY": {0},
@@ -92,6 +95,8 @@ REMOVED_RULES = [
     *remove_rule(_faulty_cell, "BUG_STATUS_OF_EARLIER_ANSWER", TWO_LOGS),
     *remove_rule(_freshness, "BUG_CONFIRMATION_WITHOUT_NONCE", STALE_CONFIRMATION),
     *remove_rule(_freshness, "BUG_CONFIRMATION_FROM_EARLIER_BALLOT", STALE_CONFIRMATION),
+    *remove_rule(_polled_freshness, "BUG_ANSWER_OF_EARLIER_POLL", STALE_CONFIRMATION),
+    *remove_rule(_named_freshness, "BUG_NONCE_IN_PROPOSAL", STALE_CONFIRMATION),
     *remove_rule(_freshness, "BUG_CONFIRMATION_DESPITE_PROPOSAL", STALE_CONFIRMATION),
     *remove_rule(_freshness, "BUG_CONFIRMATION_WITHOUT_QUORUM", STALE_CONFIRMATION),
     *remove_rule(_freshness, "BUG_FRESH_AT_CONFIRMED_HEIGHT", FALSELY_FRESH),
@@ -127,6 +132,9 @@ _TWO_FAULTY_PEERS = {"ROLLBACK_PEERS": {0}, "WIPE_PEERS": {0, 1}}
 
 # Every rule is in place, and the faults reach the bounds. The longest searches start first.
 LARGE_SEARCHES = [
+    configure_model(
+        "freshness", _POLLS, _NONCES, N=3, BALLOTS=3, RESTART_PEERS={0}, **_ALL_FAULTS_ON_PEER_0
+    ),
     configure_model("cell_log", ONE_KIND, N=3, BALLOTS=3, ROLLBACK_PEERS={0}),
     configure_model("decision", N=3, BALLOTS=3, RESTART_PEERS={0, 1, 2}, **_ALL_FAULTS_ON_PEER_0),
     configure_model("cell_log", N=3, **_ALL_FAULTS_ON_PEER_0),

@@ -1,4 +1,6 @@
-/* The freshness proof over two heights: a request, a ballot that starts after it, and a reply.
+/* The freshness proof over two heights: a request, a poll that starts after it, and a reply;
+ * or a chosen decision that names the process. That is the option WITH_NONCE_IN_DECISION. In
+ * WITH_REPEATED_POLLS, a proposer runs phase 1 of its ballot any number of times, as a peer does.
  *
  * decision.pml and cell_log.pml assume that acceptors report their status truthfully. This model
  * derives the status as a peer does, and checks that assumption. Properties:
@@ -7,7 +9,7 @@
  *   - a process is confirmed at a height only if that height was not chosen when it started.
  *
  * The fault bounds apply to each height by itself: different peers may fail in different heights.
- * The content of a decision does not matter here, and is left out.
+ * Of the content of a decision, only the nonces matter here.
  */
 
 #include "common.pml"
@@ -27,7 +29,8 @@
  * the nonce of its running process, so a restart removes the peer from them. */
 typedef Proposer {
     byte phase = IDLE;
-    byte requests; /* nonces that had arrived when the ballot started */
+    byte requests; /* nonces that had arrived when the poll started */
+    byte named;    /* nonces in the decision that this proposer has created */
     bool has_seen_proposal;
     Answers answers
 }
@@ -106,6 +109,10 @@ inline deliver_request(proposer) {
         :: IS_QUORUM(P.answers, ALL_PEERS) ->
             printf("proposer %d learns height %d\n", proposer, HEIGHT(proposer));
             chosen_height = (HEIGHT(proposer) > chosen_height -> HEIGHT(proposer) : chosen_height);
+            /* Only the second ballot of a height can adopt a decision: that of the first. */
+            INSTANCE(HEIGHT(proposer)).confirmations = INSTANCE(HEIGHT(proposer)).confirmations |
+                proposers[proposer - P.has_seen_proposal].named;
+            P.has_seen_proposal = false;
             clear_answers(P.answers);
             P.phase = DONE
         :: else
@@ -137,7 +144,8 @@ inline deliver_freshness_reply(undecided_height) {
 
 inline discard_nonce() {
     for (index : 0 .. BALLOTS - 1) {
-        proposers[index].requests = proposers[index].requests & ~BIT(peer)
+        proposers[index].requests = proposers[index].requests & ~BIT(peer);
+        proposers[index].named = proposers[index].named & ~BIT(peer)
     }
     for (index : 1 .. HEIGHTS) {
         INSTANCE(index).confirmations = INSTANCE(index).confirmations & ~BIT(peer)
@@ -247,6 +255,18 @@ inline receive_freshness_requests() {
 #define IS_PREPARED IS_QUORUM(P.answers, ALL_PEERS)
 #endif
 
+inline confirm_requests() {
+#ifdef BUG_CONFIRMATION_FROM_EARLIER_BALLOT
+    receive_freshness_requests();
+#endif
+    if
+    :: IS_PREPARED && MAY_CONFIRM ->
+        INSTANCE(HEIGHT(proposer)).confirmations =
+            INSTANCE(HEIGHT(proposer)).confirmations | P.requests
+    :: else
+    fi
+}
+
 proctype run_proposer(byte proposer) {
     d_step {
         HEIGHT(proposer) <= chosen_height + 1;
@@ -254,22 +274,37 @@ proctype run_proposer(byte proposer) {
         receive_freshness_requests();
         P.phase = PREPARING
     }
-    d_step {
-        IS_PREPARED;
-#ifdef BUG_CONFIRMATION_FROM_EARLIER_BALLOT
+    do
+#ifdef WITH_REPEATED_POLLS
+    :: d_step {
+        confirm_requests();
+        printf("proposer %d starts another poll\n", proposer);
         receive_freshness_requests();
-#endif
-        if
-        :: MAY_CONFIRM ->
-            INSTANCE(HEIGHT(proposer)).confirmations =
-                INSTANCE(HEIGHT(proposer)).confirmations | P.requests
-        :: else
-        fi;
-        P.requests = 0;
+#ifndef BUG_ANSWER_OF_EARLIER_POLL
         P.has_seen_proposal = false;
+        clear_answers(P.answers)
+#endif
+    }
+#endif
+    :: d_step {
+        IS_PREPARED;
+        confirm_requests();
+#ifdef WITH_NONCE_IN_DECISION
+        receive_freshness_requests();
+        P.named = (P.has_seen_proposal -> 0 : P.requests);
+#else
+        P.has_seen_proposal = false;
+#endif
+#ifdef BUG_NONCE_IN_PROPOSAL
+        INSTANCE(HEIGHT(proposer)).confirmations =
+            INSTANCE(HEIGHT(proposer)).confirmations | P.named;
+#endif
+        P.requests = 0;
         clear_answers(P.answers);
         P.phase = ACCEPTING
-    }
+    };
+        break
+    od
 }
 
 init {
