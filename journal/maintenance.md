@@ -39,6 +39,11 @@ peer. A tenth of the default hint would take 25 s for one round of 7 peers with 
 Repair instead pauses three times as long as a transfer of 16 KB took. That replaced the settling delay and the
 interval between rounds.
 
+Repairing every missed fragment at once was costly under churn, since a fragment of an offline phone's vote needs
+a rebuild. In `live_fleet` at 300 peers, 56% of the missed fragments were those of holders that were cut off
+from cells that had enough. Leaving those cut repair from 0.24 to 0.08 V of the mean upload in a round.
+Asking one holder for the log before the others doubled the bytes of those replies, and was dropped.
+
 ## Removals
 
 | option | result |

@@ -190,3 +190,15 @@ def test_disks_can_be_replaced_in_turn_while_other_peers_are_offline(peer_count,
 
     assert sorted(run_round(simulation, online_peers).counted) == list(online_peers)
     read_all_tallies(simulation)
+
+
+@pytest.mark.parametrize(("absent_count", "is_repaired"), [(2, False), (3, True)])
+def test_missed_fragments_are_repaired_only_if_many_holders_were_away(absent_count, is_repaired):
+    simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments
+    cut = simulation.cut_off_peers(range(absent_count))
+    height = run_round(simulation, range(absent_count, 24)).decision.height
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
+    wait_for_repair(simulation, 0)
+
+    assert bool(simulation.nodes[0].storage.read_rows(Table.FRAGMENT, height)) is is_repaired

@@ -53,7 +53,7 @@ class RepairQueue:
             if height > self._last_height and not self._is_fresh(height):
                 self.rounds[height] = epoch.round_number
         new_rounds = range(max(retained.start, self._last_round + 1), retained.stop)
-        if ended_store is not None and self._has_own_fragments(ended_store):
+        if ended_store is not None and self._has_enough_fragments(ended_store):
             self._add_rounds(new_rounds, skipped_height=ended_store.epoch.height)
         else:
             self._add_rounds(new_rounds)
@@ -82,8 +82,10 @@ class RepairQueue:
         is_open = epoch.round_number > self._history.last_final_round
         if is_open and self._is_fresh(epoch.height):
             return []
-        assignments = [] if is_open else self._list_taken_over(epoch, self._find_absent_peers())
-        return self._list_own(epoch) + assignments
+        if is_open:
+            return self._list_own(epoch)
+        absent = self._find_absent_peers()
+        return self._list_needed(epoch, absent) + self._list_taken_over(epoch, absent)
 
     def check_timeouts(self) -> None:
         if not (self._absence_times or self._departed):
@@ -113,12 +115,33 @@ class RepairQueue:
     def _is_fresh(self, height: int) -> bool:
         return self._freshness.get_acceptor_status(height) is AcceptorStatus.FRESH
 
-    def _has_own_fragments(self, store: VoteStore) -> bool:
-        return all(
-            (closed_set := store.get_closed_set(cell.index)) is not None
-            and all(store.get_fragment(*vote, index) is not None for vote in closed_set.items())
-            for cell, index in self._list_own(store.epoch)
-        )
+    def _has_enough_fragments(self, store: VoteStore) -> bool:
+        """A fresh process has lost nothing: the votes that it lacks were admitted without it.
+
+        But if it lacks many, there was an outage, and other holders have two fragments of those.
+        """
+        for cell, index in self._list_own(store.epoch):
+            if (closed_set := store.get_closed_set(cell.index)) is None:
+                return False
+            missing_count = sum(store.get_fragment(*v, index) is None for v in closed_set.items())
+            spare_count = len(cell.holders) - cell.required_fragment_count
+            if missing_count > (spare_count if self._is_fresh(store.epoch.height) else 0):
+                return False
+        return True
+
+    def _list_needed(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
+        """Omit a cell in which this peer was one of a few unreachable holders.
+
+        Its votes have the fragments that their admission required, and each further one can cost
+        the rebuild of a whole vote.
+        """
+        reachable = self._history.get_decision(epoch.height).reachable - absent
+        return [
+            (cell, index)
+            for cell, index in self._list_own(epoch)
+            if self._index in reachable
+            or len(cell.rule.members & reachable) < cell.required_fragment_count
+        ]
 
     def _find_absent_peers(self) -> PeerSet:
         limit = self._clock.now - self._timing.repair_delay_seconds
