@@ -27,7 +27,5 @@ Only the last was built.
 - One stale removal makes the proposer refuse a whole request, so an agent drops what a new keyring voids.
 - A rotation changes two files. The new key is written beside the old one, then the ledger, and whichever command
   next finds them matching renames the key.
-
-## Left open
-
-A removed peer that has missed a rotation cannot verify its removal. It logs the refusal, but reports `isolated`.
+- A peer that was off during a rotation and its own removal could not verify the removal, so the refusal carries
+  the rotations too.

@@ -90,6 +90,10 @@ def test_example_enrolls_devices_that_outlast_their_key(create_running_cluster, 
     assert "no mismatch" in run_command("audit", cluster.directory, "--round", 1)
     run_command("membership", "revoke", cluster.directory, 3, "--output", "removals.json")
     run_command("membership", "submit", peer_option[1], "removals.json")
+    wait_until(lambda: clients[0].get_status().registered_count == 3)
+    stop_cluster(device := load_cluster(Path("devices/1")))
+    shutil.rmtree("devices/1/state")  # now it knows neither the rotation nor its removal
+    start_cluster(device, wait_until_ready=False)
     wait_until(lambda: clients[3].get_status().cause == "removed")
 
 

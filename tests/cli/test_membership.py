@@ -252,7 +252,7 @@ def test_refused_removal_is_reported_and_blocks_no_later_one(create_running_clus
     run_command("cluster", "stop", cluster.directory, "--peer", 3)
     run_operator_command("revoke", cluster, 1, 2)
     output = run_command(*arguments, cluster.directory / "revoke", exit_code=1)
-    assert "1 reachable peers would remain, and the quorum would be 2" in output
+    assert "1 reachable peer would remain, and the quorum would be 2" in output
     client = cluster.peers[0].create_client()
     pending = client.get_status().pending_removals
     assert (pending.count, pending.state) == (2, "refused")

@@ -122,7 +122,8 @@ class Connection(asyncio.Protocol):
         self._handle_record = self._handle_confirmation
 
     def refuse_request(self, refusal: str | Removal) -> NoReturn:
-        self._write_handshake_record(write_response(self._noise, Response(b"", refusal)))
+        response = self._owner.authenticator.build_refusal(refusal)
+        self._write_handshake_record(write_response(self._noise, response))
         raise WireError(describe_refusal(refusal))
 
     def send_frame(self, frame: bytes) -> None:

@@ -62,11 +62,12 @@ class Request(Struct, array_like=True, omit_defaults=True):
         return self.identity if isinstance(self.identity, int) else self.identity.index
 
 
-class Response(Struct, array_like=True):
+class Response(Struct, array_like=True, omit_defaults=True):
     """The payload of the second handshake message."""
 
     link_id: bytes
     refusal: str | Removal = ""
+    key_orders: KeyOrders = ()  # with a removal: the rotations, which its peer may have missed
 
 
 _Payload = TypeVar("_Payload", Request, Response)
@@ -146,6 +147,10 @@ class Authenticator:
             return self._read_removal(peer)
         return "" if member is None or is_registered_key else EXCLUSION_REASONS["duplicate_index"]
 
+    def build_refusal(self, refusal: str | Removal) -> Response:
+        orders = self._get_keyring().orders if isinstance(refusal, Removal) else ()
+        return Response(b"", refusal, tuple(order for order in orders if order.action == "rotate"))
+
     def is_revoked(self, peer: int, public_key: bytes) -> bool:
         """Return whether the registry has changed so that it excludes a key that was accepted."""
         membership = self.get_membership()
@@ -159,10 +164,11 @@ class Authenticator:
         if not (refusal := response.refusal):
             return response
         message_text = f"refused by the remote peer: {describe_refusal(refusal)}"
+        keyrings = self._get_keyring().iterate_successors(response.key_orders)
         if (
             isinstance(refusal, Removal)
             and refusal.index == self.member.index
-            and self._get_keyring().is_authorized(refusal)
+            and any(keyring.is_authorized(refusal) for keyring in keyrings)
         ):
             raise ExcludedError(message_text, "removed")
         for exclusion in ("duplicate_key", "duplicate_index"):

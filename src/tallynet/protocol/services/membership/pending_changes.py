@@ -14,6 +14,7 @@ from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.registry import Registry
+from tallynet.wording import format_count
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
 MAX_JOINS_PER_DECISION = 1_000
@@ -177,9 +178,8 @@ class PendingChanges:
         """Return why `registry` would have no quorum, or "" if it would have one."""
         remaining = fleet.reachable & registry.indices
         if len(remaining) < (quorum := registry.compute_quorum(self._settings)):
-            return (
-                f"{len(remaining)} reachable peers would remain, and the quorum would be {quorum}"
-            )
+            peers = format_count(len(remaining), "reachable peer")
+            return f"{peers} would remain, and the quorum would be {quorum:,}"
         if 2 * len(fleet.responders.wiped & registry.indices) > len(registry.members):
             return "over half of the remaining peers have lost their disks"
         if not _select_inbound(registry, remaining):
