@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import fields
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.authorization import RULES
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
@@ -45,8 +45,8 @@ TYPES_BY_ROLES = [
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
-        "MeasurementReply HeartbeatReply AttendanceReply CloseRequest ProposerBlocked"
-        " CellUnreachable ForwardedReply VoteLost ClosedSetLost RelayRequest RelayChunk RelayReply"
+        "MeasurementReply HeartbeatReply AttendanceReply CloseRequest RouteRefused"
+        " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest",
     ),
     (CELL, "AdmitRequest LeadRequest Upload DeltaUpload"),
@@ -90,7 +90,7 @@ def build_message(message_type, epoch):
     fragment = Fragment(voter, bytes(8), 0, b"")
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
     values |= {"voter": voter, "fragment": fragment, "fragments": [fragment]}
-    values |= {"edge": build_edge(epoch, 0)}
+    values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}
     names = [field.name for field in fields(message_type) if field.required or field.name in values]
     return message_type(**{name: values.get(name) for name in names})
 

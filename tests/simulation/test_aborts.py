@@ -8,7 +8,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.cell_log import CellReply
 from tallynet.protocol.messages.dispersal import AdmitRequest, CarryRequest, StoreFragments
-from tallynet.protocol.messages.reports import VoteLost
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.reference import hash_integers
@@ -114,7 +114,7 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
     process, report_times = simulation.nodes[0].process, []
     simulation.hooks.on_send.append(
         lambda _, __, frame: report_times.extend(
-            simulation.scheduler.now for item in frame if isinstance(item, VoteLost)
+            simulation.scheduler.now for item in frame if isinstance(item, InputLost)
         )
     )
     reconstruction = process.peer._height_states.get_state(

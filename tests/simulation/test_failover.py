@@ -105,8 +105,8 @@ def test_cell_leaders_that_suspect_all_voters_do_not_shrink_the_next_layout():
 
     def report_all_unreachable(process, destination, frame):
         for position, message in enumerate(frame):
-            if isinstance(message, CellReport) and message.closed_set_checksum is not None:
-                voters = cells[message.cell_index].voters
+            if isinstance(message, CellReport) and message.closed_set_checksums:
+                voters = PeerSet.from_range(0, len(cells[min(message.cells)].voters))
                 frame[position] = structs.replace(message, unreachable=voters)
 
     simulation.hooks.on_send.insert(0, report_all_unreachable)

@@ -33,8 +33,8 @@ def test_each_level_has_at_most_radix_senders(simulation):
     def record_frame(process, destination, frame):
         for message in frame:
             if isinstance(message, CellReport):
-                level = len(message.route) + 1
-                senders[level, message.cell_index // 2**level, destination].add(process.index)
+                level = message.level
+                senders[level, min(message.cells) // 2**level, destination].add(process.index)
 
     simulation.hooks.on_send.append(record_frame)
     assert len(run_round(simulation, range(PEER_COUNT)).counted) == PEER_COUNT
@@ -59,7 +59,7 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     interval = simulation.scenario.timing.max_retry_delay_seconds
     simulation.wait_until(lambda: message_counts[CloseRequest] > 0, 2 * interval, "a request")
     simulation.scheduler.advance_time(interval - 0.5)
-    assert 0 < message_counts[CloseRequest] <= CELL_COUNT * TOP_LEVEL  # one message for each hop
+    assert 0 < message_counts[CloseRequest] <= 2 * CELL_COUNT - 2  # one for each edge of the tree
 
 
 def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():

@@ -29,6 +29,10 @@ class PeerSet:
         return cls(int.from_bytes(bitmap, "little"))
 
     @classmethod
+    def from_range(cls, start: int, stop: int) -> "PeerSet":
+        return cls((1 << stop) - (1 << start))
+
+    @classmethod
     def from_mask(cls, mask: NDArray[np.bool_]) -> "PeerSet":
         """Invert `build_mask`."""
         return cls(int.from_bytes(np.packbits(mask, bitorder="little").tobytes(), "little"))
@@ -64,6 +68,10 @@ class PeerSet:
         if len(bounds) * _BYTES_PER_RUN < self.byte_count:
             return [stop - start for start, stop in itertools.pairwise([0, *bounds])]
         return self._bits.to_bytes(self.byte_count, "little")
+
+    def get_lowest(self) -> int:
+        """Return -1 for the empty set."""
+        return (self._bits & -self._bits).bit_length() - 1
 
     def build_mask(self, length: int) -> NDArray[np.bool_]:
         """Return whether each index below `length` is in the set, which has no higher index."""

@@ -38,12 +38,10 @@ from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceReq
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
-    CellUnreachable,
-    ClosedSetLost,
     CloseRequest,
+    InputLost,
     ProgressReport,
-    ProposerBlocked,
-    VoteLost,
+    RouteRefused,
 )
 from tallynet.protocol.placement.layout import ROOT_NODE, Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
@@ -62,6 +60,7 @@ from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.routing.relay import Relay
+from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
@@ -144,6 +143,9 @@ class Attempt:
             environment, detector, disk, epoch, cell, height_states, self._disperser
         )
         self._router = router = Router(environment, detector, epoch)
+        self._report_forwarder = ReportForwarder(
+            environment, detector, epoch, router, self.relay.has_proposal
+        )
         self.cell_leader = CellLeader(
             environment,
             detector,
@@ -178,13 +180,11 @@ class Attempt:
             CellAdopt: self.holder.handle_adoption,
             CellReply: self.cell_leader.handle_log_reply,
             CellClosed: self.holder.handle_closed,
-            CellReport: self._route_message,
-            CellUnreachable: self._proposer.supervisor.handle_unreachable_cell,
-            CloseRequest: self._route_message,
-            ProposerBlocked: self._handle_blocked_proposer,
+            CellReport: self._route_report,
+            CloseRequest: self._route_close_request,
+            InputLost: self._route_loss,
+            RouteRefused: self._route_refusal,
             ProgressReport: self._handle_progress_report,
-            VoteLost: self._proposer.supervisor.handle_lost_vote,
-            ClosedSetLost: self._proposer.supervisor.handle_lost_closed_set,
             ChangeRequest: verifier.guard_handler(
                 self._proposer.handle_change_request,
                 lambda request: verifier.list_claims([request]),
@@ -217,7 +217,7 @@ class Attempt:
         self.holder.check_timeouts()
         self._migration.check_timeouts()
         self.cell_leader.check_timeouts()
-        self._router.check_timeouts()
+        self._report_forwarder.check_timeouts()
         self._forwarder.check_timeouts(self._router, self.cell.index)
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
@@ -244,10 +244,6 @@ class Attempt:
             self._forwarder.handle_request(sender, request)
         else:
             self._proposer.handle_freshness_request(sender, request)
-
-    def _handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
-        self._forwarder.handle_blocked_proposer(message)
-        self.cell_leader.handle_blocked_proposer(sender, message)
 
     def _warm_up(self) -> None:
         """Take handshakes, phase 1 and the codec's tables off the next round's critical path."""
@@ -300,13 +296,38 @@ class Attempt:
         self._uploader.handle_upload_request(sender, request)
         self.cell_leader.handle_upload_request(sender, request)
 
-    def _route_message(self, sender: int, message: CellReport | CloseRequest) -> None:
-        if not self._router.is_complete(route := (sender, *message.route)):
-            self._router.forward_message(route, message)
-        elif isinstance(message, CellReport):
-            self._proposer.handle_report(route, message)
+    def _route_report(self, sender: int, message: CellReport) -> None:
+        report = self._router.receive_report(sender, message)
+        if report.level == self._router.top_level:
+            self._proposer.handle_report(sender, report)
         else:
-            self.cell_leader.handle_close_request(route, message)
+            self._report_forwarder.handle_report(report)
+
+    def _route_close_request(self, sender: int, request: CloseRequest) -> None:
+        self._router.check_address(request.level, request.cells)
+        if request.level == 0:
+            self.cell_leader.handle_close_request(sender, request)
+        else:
+            self._report_forwarder.handle_close_request(sender, request)
+
+    def _route_loss(self, sender: int, message: InputLost) -> None:
+        self._router.check_address(message.level, PeerSet.from_indices([message.cell_index]))
+        if message.level == self._router.top_level:
+            self._proposer.supervisor.handle_loss(message)
+        else:
+            self._report_forwarder.handle_loss(message)
+
+    def _route_refusal(self, sender: int, refusal: RouteRefused) -> None:
+        if refusal.proposer is None:
+            self._router.check_address(refusal.level, refusal.cells)
+        else:
+            self._forwarder.handle_blocked_proposer(refusal.proposer)
+        if refusal.proposer is not None and refusal.level == 0:
+            self.cell_leader.handle_blocked_proposer(refusal.proposer)
+        elif refusal.proposer is None and refusal.level == self._router.top_level:
+            self._proposer.supervisor.handle_unreachable_cells(refusal.cells)
+        else:
+            self._report_forwarder.handle_refusal(refusal)
 
     def _handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
         view = self._proposer.supervisor

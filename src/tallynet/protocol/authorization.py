@@ -103,19 +103,18 @@ class Sender:
     def is_server_or_cell_voter(self, message: Message) -> bool:
         return self.is_server(message) or self.is_cell_voter(message)
 
-    def is_server_or_named_voter(self, message: reports.VoteLost) -> bool:
+    def is_server_or_named_voter(self, message: reports.InputLost) -> bool:
         return self.index == message.voter or self.is_server(message)
 
     def is_server_or_voter_of_named_cell(
-        self, message: reports.CellReport | tallying.ClosedSetRequest | tallying.ClosedSetReply
+        self, message: tallying.ClosedSetRequest | tallying.ClosedSetReply
     ) -> bool:
         cell = self._layout.get_cell(self.index)
         return (cell is not None and cell.index == message.cell_index) or self.is_server(message)
 
-    def is_server_or_reporting_voter(self, message: reports.ForwardedReply) -> bool:
-        if isinstance(message.reply, reports.CellReport):
-            return self.is_server_or_voter_of_named_cell(message.reply)
-        return self.is_server(message)
+    def is_server_or_reporting_voter(self, message: reports.CellReport) -> bool:
+        cell = self._layout.get_cell(self.index)
+        return self.is_server(message) or (cell is not None and [*message.cells] == [cell.index])
 
     def is_cell_holder_or_own_voter(self, message: dispersal.UploadRequest) -> bool:
         return self.is_cell_voter(message) if message.is_own else self.is_cell_holder(message)
@@ -226,13 +225,10 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     cell_log.CellClosed: Sender.is_cell_leader,
     reports.ProgressReport: Sender.is_cell_leader,
     # Between the cells and the proposer.
-    reports.CellReport: Sender.is_server_or_voter_of_named_cell,
+    reports.CellReport: Sender.is_server_or_reporting_voter,
     reports.CloseRequest: Sender.is_server,
-    reports.ProposerBlocked: Sender.is_server,
-    reports.CellUnreachable: Sender.is_server,
-    reports.ForwardedReply: Sender.is_server_or_reporting_voter,
-    reports.VoteLost: Sender.is_server_or_named_voter,
-    reports.ClosedSetLost: Sender.is_server,
+    reports.RouteRefused: Sender.is_server,
+    reports.InputLost: Sender.is_server_or_named_voter,
     # The decision.
     relay.RelayRequest: Sender.serves_parent_node,
     relay.RelayChunk: Sender.serves_parent_node,

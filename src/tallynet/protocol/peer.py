@@ -62,7 +62,6 @@ from tallynet.protocol.messages.history import (
 from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest, Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
-from tallynet.protocol.messages.reports import ForwardedReply
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.key_order import KeyOrder
@@ -80,7 +79,6 @@ from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
-from tallynet.protocol.services.routing.router import forward_reply
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
@@ -157,7 +155,6 @@ class Peer:
             CellLogRequest: self._repair.handle_log_request,
             CellLogReply: self._repair.handle_log_reply,
             FreshnessReply: self._handle_freshness_reply,
-            ForwardedReply: self._forward_reply,
             MeasurementRequest: self._meter.handle_request,
             MeasurementReply: self._meter.handle_reply,
             JoinRequest: self._handle_join_request,
@@ -437,11 +434,6 @@ class Peer:
             self._outbox.send_message(sender, HistoryPage(self._history.height, [], None))
         else:
             self._catch_up.handle_request(sender, request)
-
-    def _forward_reply(self, sender: int, message: ForwardedReply) -> None:
-        # The reply leaves with this peer's chain tag, so the origin's must have been compared.
-        if message.reply.height <= message.height <= self._history.height:
-            forward_reply(self._outbox, self._history.height, message.route, message.reply)
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(reply)

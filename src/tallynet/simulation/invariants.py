@@ -166,8 +166,8 @@ class InvariantChecker:
                 raise ViolationError("durability", detail)
 
     def _check_cell_report(self, process: Process, report: CellReport) -> None:
-        if report.closed_set_checksum is not None:
-            self._check_checksum(report.height, report.cell_index, report.closed_set_checksum)
+        for cell_index, checksum in report.closed_set_checksums.items():
+            self._check_checksum(report.height, cell_index, checksum)
 
     def _check_closed_set_reply(self, process: Process, reply: ClosedSetReply) -> None:
         if reply.closed_set is not None:

@@ -1,33 +1,36 @@
-"""Between the cells and the proposer."""
+"""Between the cells and the proposer, over the tree of `services/routing/router.py`."""
 
 import enum
-from typing import Annotated
 
-from msgspec import Meta
+from msgspec import field
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
-from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.uplinks import Uplinks
 
-# The peers that a message between a cell leader and the proposer has passed, the latest first.
-Route = Annotated[tuple[PeerIndex, ...], Meta(max_length=20)]
-
 
 class CellReport(AttemptMessage, tag=23):
-    cell_index: Natural
-    is_voting: bool  # whether any peer is known to have a vote for this round
-    admitted: PeerSet
-    unreachable: PeerSet
-    returned_count: Natural  # of the other voters, those that were unreachable a moment ago
-    is_waiting: bool  # for a voter that may be reachable, or for a vote that is being carried over
-    is_blocked: bool  # too few holders are reachable to commit
-    closed_set_checksum: Natural | None  # of the closed set, once there is one
-    uplinks: Uplinks
-    skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although this cell sees one
+    """The state of one cell, or of several that a forwarder has merged.
+
+    On the wire, peers are named by their positions among the voters of `cells`.
+    """
+
+    level: Natural = 0  # of the receiver, in each message of the tree
+    cells: PeerSet = NO_PEERS  # a set of cell indices, as are `waiting_cells` and `blocked_cells`
+    is_voting: bool = False  # whether any peer is known to have a vote for this round
+    admitted: PeerSet = NO_PEERS
+    unreachable: PeerSet = NO_PEERS
+    returned: PeerSet = NO_PEERS  # other voters that were unreachable a moment ago
+    # Those that wait for a voter that may be reachable, or for a vote that is being carried over.
+    waiting_cells: PeerSet = NO_PEERS
+    blocked_cells: PeerSet = NO_PEERS  # too few holders are reachable to commit
+    closed_set_checksums: dict[Natural, Natural] = field(default_factory=dict)  # by closed cell
+    uplinks: Uplinks = field(default_factory=dict)  # of the closed cells
+    encoded_uplinks: bytes = b""  # in place of `uplinks` on the wire
+    skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although these cells see one
     is_answer: bool = False  # to a `CloseRequest`; it does not ask its receiver to propose
-    route: Route = ()
 
 
 class ClosingStage(enum.IntEnum):
@@ -37,10 +40,10 @@ class ClosingStage(enum.IntEnum):
 
 
 class CloseRequest(AttemptMessage, tag=24):
-    cell_index: Natural
+    level: Natural
+    cells: PeerSet
     stage: ClosingStage
     progress: Progress
-    route: Route = ()
 
 
 class ProgressReport(AttemptMessage, tag=25):
@@ -48,29 +51,20 @@ class ProgressReport(AttemptMessage, tag=25):
     progress: Progress
 
 
-class VoteLost(AttemptMessage, tag=26):
-    voter: PeerIndex
+class InputLost(AttemptMessage, tag=26):
+    """The tally lacks the vote of `voter` or, without one, the closed set of the cell."""
+
+    level: Natural  # 0 from the peer that has noticed it to itself
+    cell_index: PeerIndex
+    voter: PeerIndex | None = None
 
 
-class ClosedSetLost(AttemptMessage, tag=30):
-    cell_index: Natural
+class RouteRefused(AttemptMessage, tag=33):
+    """With `proposer`, it answers a report or a `FreshnessRequest`: that peer finds no quorum.
 
+    Without, it answers a `CloseRequest`: no voter of `cells` is reachable.
+    """
 
-class ProposerBlocked(AttemptMessage, tag=33):
-    """The answer to a report or a request while the proposer's ballots find no quorum."""
-
-    proposer: PeerIndex
-
-
-class CellUnreachable(AttemptMessage, tag=35):
-    """The answer to a `CloseRequest` for a cell of which no voter is reachable."""
-
-    cell_index: Natural
-
-
-RoutedReply = CellReport | CloseRequest | ProposerBlocked | CellUnreachable
-
-
-class ForwardedReply(Message, tag=36):
-    route: Annotated[Route, Meta(min_length=1)]  # still to be passed
-    reply: RoutedReply
+    level: Natural
+    cells: PeerSet
+    proposer: PeerIndex | None = None

@@ -29,8 +29,6 @@ from tallynet.protocol.messages.reports import (
     CloseRequest,
     ClosingStage,
     ProgressReport,
-    ProposerBlocked,
-    Route,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import (
@@ -48,7 +46,7 @@ from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
-from tallynet.protocol.services.routing.router import Router, send_routed_reply
+from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 # If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
@@ -67,7 +65,6 @@ class CellLeader:
         router: Router,
         has_proposal: Callable[[], bool],
     ) -> None:
-        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -98,6 +95,7 @@ class CellLeader:
         self._announced_progress: ProgressReport | None = None
         self._report_time = self._clock.now  # of the last change
         self._last_report: CellReport | None = None
+        self._report_recipient: int | None = None
         self._last_progress: ProgressReport | None = None
 
     @property
@@ -153,11 +151,11 @@ class CellLeader:
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
         self._tracker.withdraw_announcements(sender, request.is_own)
 
-    def handle_blocked_proposer(self, sender: int, message: ProposerBlocked) -> None:
+    def handle_blocked_proposer(self, proposer: int) -> None:
         expiry = self._clock.now + self._timing.max_request_gap_seconds
-        self._blocked_proposers[message.proposer] = expiry
+        self._blocked_proposers[proposer] = expiry
 
-    def handle_close_request(self, route: Route, request: CloseRequest) -> None:
+    def handle_close_request(self, sender: int, request: CloseRequest) -> None:
         if request.stage > self._stage:
             self._stage = request.stage
             self._migrations.repeat_old_searches()
@@ -167,10 +165,8 @@ class CellLeader:
             self._last_report = None
             self._take_role(is_voting=True)
         self._voting_time = min(self._voting_time, self._clock.now)
-        if self._is_leading:  # this peer's own reports may go to another proposer
-            send_routed_reply(
-                self._environment, route, replace(self._build_report(), is_answer=True)
-            )
+        if self._is_leading and sender != self._report_recipient:
+            self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
         is_sealed = self._stage is not ClosingStage.OPEN
         self._last_progress = ProgressReport(self._epoch.height, is_sealed, request.progress)
@@ -318,16 +314,18 @@ class CellLeader:
         if is_changed:
             self._report_time = self._clock.now
         # The round waits for the proposer from the last vote until its proposal arrives.
-        is_awaited = report.is_voting and not (report.is_waiting or self._has_proposal())
+        is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
         wait_start = self._report_time if is_awaited else None
         blocked = self._list_blocked_proposers(report.unreachable)
         for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
             report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
-            recipient = self._router.select_recipient(report, wait_start)
+            recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
+            if rank == 0:
+                self._report_recipient = recipient
             if recipient is not None and (
                 self._retries.should_transmit(rank, recipient) or is_changed
             ):
-                self._outbox.send_message(recipient, report)
+                self._router.send_report(recipient, report)
 
     def _build_report(self) -> CellReport:
         height = self._epoch.height
@@ -339,17 +337,22 @@ class CellLeader:
         is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or (
             not is_closed and self._migrations.is_pending(admissions)
         )
+        cells = PeerSet.from_indices([index := self._cell.index])
+        is_blocked = not is_closed and self._is_voting and self._log.is_blocked
         return CellReport(
             height,
-            self._cell.index,
-            self._is_voting,
-            admitted,
-            unreachable,
-            returned_count=self._presence.count_returned_voters(self._timing.return_window_seconds),
-            is_waiting=is_waiting,
-            is_blocked=not is_closed and self._is_voting and self._log.is_blocked,
-            closed_set_checksum=compute_closed_set_checksum(admissions) if is_closed else None,
-            uplinks=dict(self._uplinks),
+            level=1,
+            cells=cells,
+            is_voting=self._is_voting,
+            admitted=admitted,
+            unreachable=unreachable,
+            returned=self._presence.find_returned_voters(self._timing.return_window_seconds),
+            waiting_cells=cells if is_waiting else NO_PEERS,
+            blocked_cells=cells if is_blocked else NO_PEERS,
+            closed_set_checksums=(
+                {index: compute_closed_set_checksum(admissions)} if is_closed else {}
+            ),
+            uplinks=dict(self._uplinks) if is_closed else {},
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

@@ -68,13 +68,11 @@ class VoterPresence:
         self._absence_times |= dict.fromkeys(unreachable, self._clock.now)
         return unreachable
 
-    def count_returned_voters(self, seconds: float) -> int:
-        """Count the reachable voters that a report of the last `seconds` listed as unreachable."""
-        start_time, suspected = self._clock.now - seconds, self._detector.suspected
-        return sum(
-            time > start_time and voter not in suspected
-            for voter, time in self._absence_times.items()
-        )
+    def find_returned_voters(self, seconds: float) -> PeerSet:
+        """Return the reachable voters that a report of the last `seconds` listed as unreachable."""
+        start_time = self._clock.now - seconds
+        absent = (voter for voter, time in self._absence_times.items() if time > start_time)
+        return PeerSet.from_indices(absent) - self._detector.suspected
 
     def is_vote_expected(self, missing: PeerSet, voting_time: float) -> bool:
         """Return whether one of the voters `missing` may be running and reachable."""
@@ -82,7 +80,7 @@ class VoterPresence:
         if missing - detector.suspected:
             return True
         # Peers return in groups after a partition or a restart.
-        if self.count_returned_voters(self._timing.close_delay_seconds):
+        if self.find_returned_voters(self._timing.close_delay_seconds):
             return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted

@@ -18,7 +18,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.relay import RelayReply
-from tallynet.protocol.messages.reports import CellReport, ProposerBlocked, Route
+from tallynet.protocol.messages.reports import CellReport, RouteRefused
 from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
     Abort,
@@ -42,7 +42,7 @@ from tallynet.protocol.services.membership.pending_changes import (
     PendingChanges,
 )
 from tallynet.protocol.services.routing.relay import Relay
-from tallynet.protocol.services.routing.router import Router, send_routed_reply
+from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
 
 # A wiped peer counts for no majority until the next height. So an attempt is renewed once they are
@@ -63,7 +63,6 @@ class Proposer:
         relay: Relay,
         router: Router,
     ) -> None:
-        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -73,6 +72,7 @@ class Proposer:
         self._epoch = height_state.epoch
         self._acceptor = acceptor
         self._relay = relay
+        self._child_level = router.top_level - 1
         self._changes = PendingChanges(environment, height_state.epoch)
         self._requests = RoleRequests(environment, detector)
         self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
@@ -101,23 +101,19 @@ class Proposer:
         if first == self._index and not (self._poll or self._leader):
             self._start_poll()
 
-    def handle_report(self, route: Route, report: CellReport) -> None:
-        self.supervisor.handle_report(route, report)
+    def handle_report(self, sender: int, report: CellReport) -> None:
+        self.supervisor.handle_report(report)
         if not report.is_answer:
             self._take_role()
-            if self._is_blocked:
-                send_routed_reply(
-                    self._environment, route, ProposerBlocked(self._epoch.height, self._index)
-                )
-        if report.is_voting and not report.is_waiting:
+            self._refuse_if_blocked(sender, report.cells)
+        if report.is_voting and report.cells - report.waiting_cells:
             self._clock.schedule_check(self._clock.now)
 
     def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         self._freshness_requests.add_request(sender, request)
         self._take_role()
         self._clock.schedule_check(self._ballots.start_time)
-        if self._is_blocked:
-            self._outbox.send_message(sender, ProposerBlocked(self._epoch.height, self._index))
+        self._refuse_if_blocked(sender, NO_PEERS)
 
     def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
         self._changes.handle_request(sender, request)
@@ -141,6 +137,11 @@ class Proposer:
             self._propose_decision(leader)
         if self._needs_poll() and self._clock.check_deadline(self._ballots.start_time):
             self._start_poll()
+
+    def _refuse_if_blocked(self, sender: int, cells: PeerSet) -> None:
+        if self._is_blocked:
+            refusal = RouteRefused(self._epoch.height, self._child_level, cells, self._index)
+            self._outbox.send_message(sender, refusal)
 
     def _take_role(self) -> None:
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)

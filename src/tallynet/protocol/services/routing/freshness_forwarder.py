@@ -15,7 +15,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
-from tallynet.protocol.messages.reports import ProposerBlocked
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 from tallynet.protocol.services.routing.router import Router
 
@@ -70,9 +69,9 @@ class FreshnessForwarder:
                 if not level.requests:
                     del self._levels[index]
 
-    def handle_blocked_proposer(self, message: ProposerBlocked) -> None:
+    def handle_blocked_proposer(self, proposer: int) -> None:
         expiry = self._clock.now + self._timing.max_request_gap_seconds
-        self._blocked_proposers[message.proposer] = expiry
+        self._blocked_proposers[proposer] = expiry
 
     def check_timeouts(self, router: Router, cell_index: int) -> None:
         for index, level in list(self._levels.items()):

@@ -23,7 +23,6 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
-from tallynet.protocol.messages.reports import VoteLost
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
@@ -210,7 +209,7 @@ class FragmentReconstruction:
 
     def _report_exhausted_sources(self, voter: int) -> None:
         """Every reachable holder has refused. Ask them again later, as others may return."""
-        self._store.report_loss(VoteLost(self._epoch.height, voter))
+        self._store.report_loss(self._store.get_voter_cell(voter), voter)
         now = self._clock.now
         self._restart_time = min(self._restart_time, now + self._timing.retry_delay_seconds)
         if self._clock.check_deadline(self._restart_time):
@@ -220,7 +219,7 @@ class FragmentReconstruction:
     def _request_fragments(self, rebuild: Rebuild) -> None:
         height = self._epoch.height
         if rebuild.vote is None and rebuild.is_lost:
-            self._store.report_loss(VoteLost(height, rebuild.voter))
+            self._store.report_loss(rebuild.cell, rebuild.voter)
         if rebuild.vote is not None or not self._clock.check_deadline(rebuild.resume_time):
             return
         request = FragmentsRequest(

@@ -16,7 +16,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
-from tallynet.protocol.messages.reports import ClosedSetLost
 from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
@@ -225,7 +224,7 @@ class TaskRunner:
             )
             if executor is None:
                 if self._graph.get_kind(edge.task) is TaskKind.COUNT:
-                    self._store.report_loss(ClosedSetLost(height, edge.task.group))
+                    self._store.report_loss(self._epoch.layout.cells[edge.task.group])
                 return
             job.executors[key] = executor
         elif not self._detector.watch_peer(executor := self._get_owner(edge.task)):

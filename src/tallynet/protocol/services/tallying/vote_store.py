@@ -15,7 +15,7 @@ from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
-from tallynet.protocol.messages.reports import ClosedSetLost, VoteLost
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
     ClosedSetRequest,
@@ -152,21 +152,18 @@ class VoteStore:
             self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
         return closed_set
 
-    def report_loss(self, message: ClosedSetLost | VoteLost) -> None:
-        """Tell the proposer, unless the attempt has ended. It aborts if the reports continue.
+    def report_loss(self, cell: Cell, voter: int | None = None) -> None:
+        """Report the vote of `voter`, or else the closed set, unless the attempt has ended.
 
-        Repeat the call on every tick while the loss lasts: one search can outlast a report.
+        The proposer aborts if the reports continue. Repeat the call on every tick while the loss
+        lasts: one search can outlast a report.
         """
         height = self.epoch.height
-        if self._history.height != height:
-            return
-        proposer = self._detector.select_peer(self.epoch.layout.iterate_proposers(height))
-        if self._clock.now >= self._report_time:
+        if self._history.height == height and self._clock.now >= self._report_time:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
-            is_vote = isinstance(message, VoteLost)
-            self._outbox.count_mark(Mark.VOTE_LOST if is_vote else Mark.CLOSED_SET_LOST)
-            if proposer is not None:
-                self._outbox.send_message(proposer, message)
+            self._outbox.count_mark(Mark.CLOSED_SET_LOST if voter is None else Mark.VOTE_LOST)
+            index = self._environment.identity.index
+            self._outbox.send_message(index, InputLost(height, 0, cell.index, voter))
 
     def iterate_repairers(self, cell: Cell) -> Iterator[int]:
         """Yield the peers that can have fragments of `cell` from background repair."""
@@ -214,7 +211,7 @@ class VoteStore:
             self._detector,
             lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
-            lambda: self.report_loss(ClosedSetLost(height, cell.index)),
+            lambda: self.report_loss(cell),
         )
 
     def _read_closed_set(self, cell_index: int) -> Admissions | None:

@@ -1,0 +1,56 @@
+"""Names the members of a set by their positions in a list of peers that both sides know.
+
+A cell or a subtree is scattered over the peer indices. By index, a set of 100 of 40,000 peers takes
+400 bytes; by position it takes 13, and it cannot name a peer outside the list.
+"""
+
+import numpy as np
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import Indices
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+
+class Subset:
+    def __init__(self, layout: Layout, peers: Indices) -> None:
+        self.peers = peers
+        self._index_limit = layout.placement.index_limit
+
+    @classmethod
+    def from_cells(cls, layout: Layout, cells: PeerSet) -> "Subset":
+        """List the voters of `cells` in ascending order."""
+        check_set_limit(cells, len(layout.cells), "cell indices")
+        # The additional element is that of `NO_POSITION`.
+        is_voter = cells.build_mask(len(layout.cells) + 1)[layout.placement.cell_indices]
+        return cls(layout, np.flatnonzero(is_voter).astype(np.int32))
+
+    @classmethod
+    def from_subtree(cls, layout: Layout, node: int) -> "Subset":
+        """List the owners of `node` and of the nodes below it, level by level."""
+        levels, level = [], range(node, node + 1)
+        while level:
+            levels.append(layout.ranked[level.start : level.stop])
+            first, last = layout.get_child_nodes(level[0]), layout.get_child_nodes(level[-1])
+            level = range(first.start, last.stop)
+        return cls(layout, np.concatenate(levels))
+
+    def pack_set(self, peers: PeerSet) -> PeerSet:
+        """Return the positions of those of `peers` that are in the list."""
+        return peers and PeerSet.from_mask(peers.build_mask(self._index_limit)[self.peers])
+
+    def unpack_set(self, positions: PeerSet) -> PeerSet:
+        if not positions:
+            return positions
+        check_set_limit(positions, len(self.peers), "positions")
+        mask = np.zeros(self._index_limit, np.bool_)
+        mask[self.peers] = positions.build_mask(len(self.peers))
+        return PeerSet.from_mask(mask)
+
+    def build_set(self) -> PeerSet:
+        return self.unpack_set(PeerSet.from_range(0, len(self.peers)))
+
+
+def check_set_limit(indices: PeerSet, limit: int, name: str) -> None:
+    if not indices <= PeerSet.from_range(0, limit):
+        raise RemoteProtocolError(f"a set has {max(indices)}; expected {name} below {limit}")

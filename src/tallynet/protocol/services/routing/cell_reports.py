@@ -1,0 +1,68 @@
+"""Merges reports, and converts them to and from their form on the wire."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.subsets import Subset
+from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.uplinks import decode_uplinks, encode_uplinks
+
+
+def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellReport:
+    """`new` replaces what `old` says of its cells, except for what is committed."""
+    unreachable, returned = old.unreachable, old.returned
+    if unreachable or returned:
+        voters = Subset.from_cells(layout, new.cells).build_set()
+        unreachable, returned = unreachable - voters, returned - voters
+    return replace(
+        new,
+        cells=old.cells | new.cells,
+        is_voting=old.is_voting or new.is_voting,
+        admitted=old.admitted | new.admitted,
+        unreachable=unreachable | new.unreachable,
+        returned=returned | new.returned,
+        waiting_cells=(old.waiting_cells - new.cells) | new.waiting_cells,
+        blocked_cells=(old.blocked_cells - new.cells) | new.blocked_cells,
+        closed_set_checksums=old.closed_set_checksums | new.closed_set_checksums,
+        uplinks=old.uplinks | new.uplinks if new.uplinks else old.uplinks,
+        is_answer=old.is_answer and new.is_answer,
+    )
+
+
+def pack_report(layout: Layout, report: CellReport) -> CellReport:
+    voters = Subset.from_cells(layout, report.cells)
+    rates = np.zeros(len(voters.peers), np.int32)
+    if report.uplinks:
+        rates_by_peer = decode_uplinks(report.uplinks)
+        count = np.searchsorted(voters.peers, len(rates_by_peer))
+        rates[:count] = rates_by_peer[voters.peers[:count]]
+    return replace(
+        report,
+        admitted=voters.pack_set(report.admitted),
+        unreachable=voters.pack_set(report.unreachable),
+        returned=voters.pack_set(report.returned),
+        uplinks={},
+        encoded_uplinks=encode_uplinks(rates),
+    )
+
+
+def unpack_report(layout: Layout, report: CellReport) -> CellReport:
+    voters, cells = Subset.from_cells(layout, report.cells), report.cells
+    rates = decode_uplinks(report.encoded_uplinks)
+    if not (
+        len(rates) <= len(voters.peers)
+        and report.waiting_cells | report.blocked_cells <= cells
+        and report.closed_set_checksums.keys() <= set(cells)
+    ):
+        raise RemoteProtocolError(f"the report does not fit its cells, {list(cells)}")
+    positions = np.flatnonzero(rates)
+    return replace(
+        report,
+        admitted=voters.unpack_set(report.admitted),
+        unreachable=voters.unpack_set(report.unreachable),
+        returned=voters.unpack_set(report.returned),
+        uplinks=dict(zip(voters.peers[positions].tolist(), rates[positions].tolist(), strict=True)),
+        encoded_uplinks=b"",
+    )

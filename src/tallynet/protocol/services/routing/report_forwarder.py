@@ -1,0 +1,168 @@
+"""The inner nodes of the router's tree.
+
+A forwarder merges the reports of its group, and splits the proposer's requests, so the proposer's
+messages grow only with the number of its children. Only the two ends of the tree retransmit. A
+forwarder sends a message again only to another peer, or after its connection has failed.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost, RouteRefused
+from tallynet.protocol.services.routing.cell_reports import merge_reports
+from tallynet.protocol.services.routing.router import Router
+
+# The minimum time between two reports of one node, if more than the admitted votes have changed.
+# Otherwise it is `Timing.progress_interval_seconds`.
+STATE_REPORT_INTERVAL_SECONDS = 0.05
+
+_Node = tuple[int, PeerSet]  # a level and a group
+
+
+@dataclass
+class _MergedReports:
+    state: CellReport
+    unsent: CellReport | None = None
+    expiry: float = 0.0
+    change_time: float = 0.0  # of anything but the admitted votes
+    has_unsent_change: bool = True
+    send_time: float = -math.inf
+    destination: tuple[int, int] | None = None  # the last recipient, and its session
+
+
+@dataclass
+class _Delivery:
+    message: CloseRequest | InputLost
+    start_time: float
+    expiry: float
+    recipients: set[int] = field(default_factory=set)
+
+
+class ReportForwarder:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        epoch: Epoch,
+        router: Router,
+        has_proposal: Callable[[], bool],
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._height = epoch.height
+        self._layout = epoch.layout
+        self._router = router
+        self._has_proposal = has_proposal
+        self._reports: dict[tuple[_Node, PeerSet], _MergedReports] = {}  # and by `skipped`
+        self._requesters: dict[_Node, tuple[int, float]] = {}  # the last one, and its expiry
+        self._deliveries: dict[tuple[type, _Node], _Delivery] = {}  # by the receiving node
+
+    def handle_report(self, report: CellReport) -> None:
+        self._outbox.count_mark(Mark.CELL_MESSAGE_FORWARDED)
+        key = (self._get_node(report.level, report.cells), report.skipped)
+        report, now = replace(report, level=report.level + 1), self._clock.now
+        if (merged := self._reports.get(key)) is None:
+            merged = self._reports[key] = _MergedReports(report, change_time=now)
+        old, new = merged.state, merge_reports(self._layout, merged.state, report)
+        if replace(old, admitted=new.admitted) != new:
+            merged.change_time, merged.has_unsent_change = now, True
+        merged.state, merged.expiry = new, now + self._timing.demand_lease_seconds
+        unsent = merged.unsent
+        merged.unsent = report if unsent is None else merge_reports(self._layout, unsent, report)
+        self._advance_reports(key)
+
+    def handle_close_request(self, sender: int, request: CloseRequest) -> None:
+        self._outbox.count_mark(Mark.CELL_MESSAGE_FORWARDED)
+        node, now = self._get_node(request.level, request.cells), self._clock.now
+        self._requesters[node] = (sender, now + self._timing.max_request_gap_seconds)
+        if (merged := self._reports.get((node, NO_PEERS))) is not None:
+            self._answer_requester(node, merged, merged.state)
+        level, expiry = request.level - 1, now + self._timing.demand_lease_seconds
+        for group, cells in self._router.split_cells(level, request.cells):
+            key = (CloseRequest, (level, group))
+            delivery = _Delivery(replace(request, level=level, cells=cells), now, expiry)
+            self._deliveries[key] = delivery
+            self._advance_delivery(key)
+
+    def handle_loss(self, message: InputLost) -> None:
+        """Pass on one loss at a time: any is a cause to abort, and all are repeated."""
+        level, now, timing = message.level + 1, self._clock.now, self._timing
+        key = (InputLost, (level, self._router.get_group(level, message.cell_index)))
+        last = self._deliveries.get(key)
+        if last is None or now >= last.start_time + timing.retry_delay_seconds / 2:
+            expiry = now + timing.loss_report_lifetime_seconds
+            self._deliveries[key] = _Delivery(replace(message, level=level), now, expiry)
+            self._advance_delivery(key)
+
+    def handle_refusal(self, refusal: RouteRefused) -> None:
+        if refusal.proposer is not None:
+            self._router.send_to_reporters(replace(refusal, level=refusal.level - 1))
+        elif requester := self._requesters.get(self._get_node(refusal.level, refusal.cells)):
+            self._outbox.send_message(requester[0], replace(refusal, level=refusal.level + 1))
+
+    def check_timeouts(self) -> None:
+        now = self._clock.now
+        self._reports = {key: item for key, item in self._reports.items() if now < item.expiry}
+        self._deliveries = {k: item for k, item in self._deliveries.items() if now < item.expiry}
+        for report_key in list(self._reports):
+            self._advance_reports(report_key)
+        for delivery_key in list(self._deliveries):
+            self._advance_delivery(delivery_key)
+
+    def _get_node(self, level: int, cells: PeerSet) -> _Node:
+        return level, self._router.get_group(level, cells.get_lowest())
+
+    def _advance_reports(self, key: tuple[_Node, PeerSet]) -> None:
+        merged, (node, skipped) = self._reports[key], key
+        state = merged.state
+        self._clock.schedule_tick()
+        is_awaited = state.is_voting and not (state.waiting_cells or self._has_proposal())
+        wait_start = merged.change_time if is_awaited else None
+        recipient = self._router.select_server(state.level, state.cells, skipped, wait_start)
+        if recipient is None:
+            del self._reports[key]
+            self.handle_refusal(RouteRefused(self._height, node[0], state.cells, self._index))
+            return
+        destination = (recipient, self._detector.get_session(recipient))
+        if destination != merged.destination:
+            merged.destination, merged.unsent, merged.has_unsent_change = destination, state, True
+        interval = self._timing.progress_interval_seconds
+        if merged.has_unsent_change:
+            interval = STATE_REPORT_INTERVAL_SECONDS
+        if merged.unsent is not None and self._clock.check_deadline(merged.send_time + interval):
+            self._router.send_report(recipient, merged.unsent)
+            if not skipped:
+                self._answer_requester(node, merged, merged.unsent)
+            merged.unsent, merged.has_unsent_change = None, False
+            merged.send_time = self._clock.now
+
+    def _answer_requester(self, node: _Node, merged: _MergedReports, report: CellReport) -> None:
+        """The reports of `node` may go to another peer than the one that requests of it."""
+        requester, expiry = self._requesters.get(node, (self._index, -math.inf))
+        if self._clock.now < expiry and requester != (merged.destination or (None,))[0]:
+            self._router.send_report(requester, replace(report, is_answer=True))
+
+    def _advance_delivery(self, key: tuple[type, _Node]) -> None:
+        delivery, (level, group) = self._deliveries[key], key[1]
+        message, recipient = delivery.message, self._router.select_server(level, group)
+        self._clock.schedule_tick()
+        if isinstance(message, CloseRequest) and not delivery.recipients:
+            self._router.send_to_reporters(message, excluded_peer=recipient)
+        if recipient is None:
+            del self._deliveries[key]
+            if isinstance(message, CloseRequest):
+                self.handle_refusal(RouteRefused(self._height, level + 1, message.cells))
+        elif recipient not in delivery.recipients:
+            delivery.recipients.add(recipient)
+            self._outbox.send_message(recipient, message)
