@@ -14,6 +14,7 @@ from tallynet.protocol.messages.dispersal import Admission, Receipts
 from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import ClosedSetReply
+from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.cell_log import (
     Admissions,
     VoteId,
@@ -124,8 +125,10 @@ class InvariantChecker:
         self._check_acceptor_status(process, message.height, message.reply)
 
     def _check_relay_reply(self, process: Process, message: RelayReply) -> None:
+        layout = self._chain.get_epoch(message.height).layout
+        message = message.convert_sets(Subset.from_subtree(layout, message.node).unpack_set)
         self._check_reply_is_durable(message.height, FLEET_LOG, message.reply)
-        if self._chain.get_epoch(message.height).layout.get_node(process.index) == message.node:
+        if layout.get_node(process.index) == message.node:
             self._check_acceptor_status(process, message.height, message.reply)
 
     def _check_reply_is_durable(self, height: int, log_name: bytes, reply: Reply) -> None:

@@ -1,7 +1,12 @@
 """The replication of the fleet's log, over the relay tree."""
 
+from collections.abc import Callable
+
+from msgspec.structs import astuple, replace
+
 from tallynet.consensus.messages import Ballot, Natural, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.messages.base import AttemptMessage
 
 
@@ -23,6 +28,8 @@ class RelayChunk(AttemptMessage, tag=32):
 
 
 class RelayReply(AttemptMessage, tag=29):
+    """On the wire, peers are named by their positions in the subtree of `node`."""
+
     node: Natural
     is_accept: bool
     reply: Reply
@@ -32,3 +39,13 @@ class RelayReply(AttemptMessage, tag=29):
     chunk_count: Natural = 0
     taking_over: PeerSet = NO_PEERS  # the responders that still copy data from leaving peers
     poll_number: Natural = 0
+
+    def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> "RelayReply":
+        responders = Responders(*map(convert_set, astuple(self.reply.responders)))
+        return replace(
+            self,
+            reply=replace(self.reply, responders=responders),
+            unreachable=convert_set(self.unreachable),
+            lacking_labels=convert_set(self.lacking_labels),
+            taking_over=convert_set(self.taking_over),
+        )

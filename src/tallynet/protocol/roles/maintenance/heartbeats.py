@@ -12,13 +12,12 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
-import numpy as np
-
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 
@@ -219,10 +218,4 @@ class Heartbeats:
     def _count_listed_peers(self, node: int) -> int:
         """Count the peers of a subtree that the last decision lists as reachable."""
         layout = self._history.epoch.layout
-        is_listed = layout.reachable.build_mask(layout.placement.index_limit)
-        count, level = 0, range(node, node + 1)
-        while level:
-            count += int(is_listed[np.asarray(layout.ranked[level.start : level.stop])].sum())
-            first, last = layout.get_child_nodes(level[0]), layout.get_child_nodes(level[-1])
-            level = range(first.start, last.stop)
-        return count
+        return len(Subset.from_subtree(layout, node).pack_set(layout.reachable))

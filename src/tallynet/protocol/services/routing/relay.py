@@ -19,6 +19,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
@@ -140,7 +141,8 @@ class Relay:
             raise RemoteProtocolError(f"node is {node}; the tree has {len(self._layout.ranked)}")
 
         def send_reply(reply: RelayReply) -> None:
-            self._outbox.send_message(sender, reply)
+            subtree = Subset.from_subtree(self._layout, node)
+            self._outbox.send_message(sender, reply.convert_sets(subtree.pack_set))
 
         is_accept, current = isinstance(request, Accept), self._broadcasts.get(node)
         position = (request.ballot, is_accept, message.poll_number)
@@ -188,6 +190,8 @@ class Relay:
         broadcast = self._broadcasts.get(self._layout.get_parent_node(message.node))
         position = (message.reply.ballot, message.is_accept, message.poll_number)
         if broadcast is not None and position == broadcast.position:
+            subtree = Subset.from_subtree(self._layout, message.node)
+            message = message.convert_sets(subtree.unpack_set)
             broadcast.unreachable |= message.unreachable
             has_responders = message.reply.responders.members - broadcast.reply.responders.members
             if has_chunks := message.chunk_count > broadcast.chunk_counts.get(message.node, 0):
