@@ -130,19 +130,23 @@ def load_peer_directory(path: Path) -> PeerDirectory:
     return PeerDirectory(path, config, private_key, genesis, genesis_digest, other_contacts)
 
 
-@contextlib.contextmanager
-def lock_peer_directory(path: Path) -> Iterator[None]:
+def lock_peer_directory(path: Path) -> contextlib.AbstractContextManager[None]:
     """Exclude other processes from the peer directory `path`.
 
-    The lock is on the directory itself, so deleting or copying `state/` does not affect it. The
-    kernel releases it when the process ends.
+    The lock is on the directory itself, so deleting or copying `state/` does not affect it.
     """
+    return lock_exclusively(path, f"another process is running the peer in {path}")
+
+
+@contextlib.contextmanager
+def lock_exclusively(path: Path, conflict_message: str) -> Iterator[None]:
+    """Lock a file or a directory. The kernel releases the lock when the process ends."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise OperatorError(f"another process is running the peer in {path}") from None
+            raise OperatorError(conflict_message) from None
         yield
     finally:
         os.close(descriptor)
