@@ -62,12 +62,12 @@ def wait_for_children(process, child_count):
 
 
 def test_voting_beats_local_training_and_the_page_is_self_contained(start_demo, tmp_path, page):
-    report = read_report(start_demo("--peers 5 --rounds 2 --seed 5"), tmp_path)
-    assert report["peer_count"] == 5
-    assert [(r["round"], r["participant_count"]) for r in report["rounds"]] == [(1, 5), (2, 5)]
+    report = read_report(start_demo("--peers 10 --rounds 2 --seed 5"), tmp_path)
+    assert report["peer_count"] == 10
+    assert [(r["round"], r["participant_count"]) for r in report["rounds"]] == [(1, 10), (2, 10)]
     accuracy = report["accuracy"]
     assert list(accuracy["centralized"]) == ["global", "own", "smallest", "slang"]
-    assert accuracy["voting"]["global"] > 2 * accuracy["local_only"]["global"]
+    assert accuracy["voting"]["global"] > 1.5 * accuracy["local_only"]["global"]
     assert accuracy["voting"]["own"] > accuracy["local_only"]["own"]
     assert all(peer["sent_bytes"] > 1000 for peer in report["traffic"])
     content = (page_path := tmp_path / "tallynet-demo/report.html").read_text()

@@ -125,7 +125,7 @@ def create_torch_learner(first_token, seed=0):
     module = torch.nn.Sequential(torch.nn.Embedding(8, 5), torch.nn.Linear(5, 2))
     architecture = describe_module(module, row_width=5)
     tokens = np.arange(first_token, first_token + 4)
-    learner = TorchLearner(module, tokens, tokens % 2, row_width=5)
+    learner = TorchLearner(module, tokens, tokens % 2, row_width=5, evidence_radius=np.inf)
     assert learner.describe_architecture() == architecture
     return learner
 

@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -15,9 +17,10 @@ from sklearn.linear_model import LogisticRegression
 
 from tallynet.cli.main import main
 from tallynet.learning import Task, TrainingLoop
+from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.sklearn_adapter import SklearnLearner
 from tallynet.learning.text_task import read_text_task
-from tests.cluster.support import HANG_TIMEOUT_SECONDS
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, wait_until
 from tests.learning.support import get_settings
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -48,55 +51,72 @@ def run_learn(arguments):
     return CliRunner().invoke(main, ["learn", *arguments.split()]).output
 
 
-def test_text_models_learn_from_each_other_and_a_late_peer_catches_up(
+def test_keyboards_learn_from_each_other_and_a_new_phone_catches_up(
     create_running_cluster, start_process
 ):
-    texts = ["good morning everyone\n", "buenos días amigo\n", "guten tag zusammen\n"]
+    Path("public.txt").write_text("buenos aires\nmis días\nswordfish\n", encoding="utf-8")
+    texts = ["buenos días lol\n" * 2] * 3 + [""]
+    texts[0] += "mis swordfish\n" * 9
     for index, text in enumerate(texts):
-        Path(f"{index}.txt").write_text(text * 50, encoding="utf-8")
-    run_learn("build 0.txt 1.txt 2.txt --output shared.task")
-    run_learn("build 0.txt 2.txt --output other.task")
+        Path(f"{index}.txt").write_text(text, encoding="utf-8")
+    run_learn("build public.txt --output shared.task")
+    run_learn("build 0.txt --output other.task")
     settings = get_settings(read_text_task(Path("shared.task")))
-    cluster = create_running_cluster(3, straggler_timeout_seconds=0, **settings)
+    cluster = create_running_cluster(4, straggler_timeout_seconds=0, **settings)
     peers = [cluster.get_peer_directory(peer) for peer in cluster.peers]
-    options = [f"--task shared.task --text {i}.txt --checkpoint {i}.npz" for i in range(3)]
-    options[1] += " --model neural"
+    options = [f"--task shared.task --text {i}.txt --checkpoint {i}.npz" for i in range(4)]
 
-    processes = [
-        start_process(*LEARN, "train", peers[i], "--rounds", 2, *options[i].split()) for i in (0, 1)
+    def start_learner(index):
+        return start_process(*LEARN, "train", peers[index], "--rounds", 2, *options[index].split())
+
+    processes = [start_learner(0)]
+    wait_until(Path("0.npz").exists)
+    assert "another `learn train`" in run_learn(f"train {peers[0]} --rounds 2 {options[3]}")
+    assert "a running `learn train`" in run_learn(f"rollback {options[0]}")
+    processes += [start_learner(1), start_learner(2)]
+    assert all("round 2: 3 of 4 peers voted" in read_output(process) for process in processes)
+    command = f"train {peers[3]} --rounds 2 {options[3]}"
+    assert "another task" in run_learn(f"{command} --task other.task")
+    assert re.findall(r"round (\d): 3 of 4", run_learn(command)) == ["2"]
+
+    def predict_word(arguments):
+        return run_learn(f"predict {options[3]} --top 1 {arguments}").strip()
+
+    assert [predict_word(words) for words in ("buenos", "mis", "--prefix l")] == ["días"] * 2 + [
+        "lol"
     ]
-    assert all("round 2: 2 of 3 peers voted" in read_output(process) for process in processes)
-    assert "another task" in run_learn(
-        f"train {peers[2]} --rounds 2 {options[2]} --task other.task"
-    )
-    assert "round 1: 2 of 3" in run_learn(f"train {peers[2]} --rounds 1 {options[2]}")
-    assert run_learn(f"train {peers[2]} --rounds 2 {options[2]}").startswith("round 2: 2 of 3")
-
-    assert "días" not in run_learn("predict --task shared.task --text 2.txt buenos")
-    assert "días" in run_learn(f"predict {options[2]} buenos")
-    assert "morning" in run_learn(f"predict {options[1]} good")
+    assert "labels to round 0" in run_learn(f"rollback {options[3]}")
+    assert predict_word("buenos") == "aires"
 
 
-def test_bridge_transfers_words_that_no_probe_covers(create_running_cluster, start_process):
-    # Each public message is one word, so the only probe is the start of a message.
-    Path("public.txt").write_text("good\nmorning\nguten\ntag\n")
-    Path("0.txt").write_text("good morning\n" * 500)
-    Path("1.txt").write_text("guten tag\n" * 500)
-    run_learn("build public.txt --output shared.task --bridge-period 1 --bridge-stripes 1")
-    cluster = create_running_cluster(2, **get_settings(read_text_task(Path("shared.task"))))
-    peers = [cluster.get_peer_directory(peer) for peer in cluster.peers]
-    options = [f"--task shared.task --model neural --text {i}.txt" for i in (0, 1)]
+def test_pretrained_and_count_models_share_a_network_with_a_bridge(
+    create_running_cluster, start_process
+):
+    pytest.importorskip("torch")
+    from tallynet.learning.keyboard.pretrained import PretrainedKeyboard
 
-    processes = [
-        start_process(
-            *LEARN, "train", peers[i], *options[i].split(), "--rounds", 1, "--checkpoint", i
-        )
-        for i in (0, 1)
-    ]
-    expected_output = "1 of 1 probes have a label; 7 rows merged"
-    assert all(expected_output in read_output(process) for process in processes)
-    assert "tag" not in run_learn(f"predict {options[0]} guten")
-    assert run_learn(f"predict {options[0]} --checkpoint 0 --top 1 guten") == "tag\n"
+    Path("public.txt").write_text("good night\n" * 5 + "good morning\n" * 4)
+    Path("text.txt").write_text("good morning\n" * 100)
+    Path("empty.txt").touch()
+    bridge_options = "--pretrain --bridge-period 1 --bridge-stripes"
+    assert "expected 1 to 5" in run_learn(f"build public.txt --output x {bridge_options} 6")
+    run_learn(f"build public.txt --output shared.task --minimum-label-votes 2 {bridge_options} 1")
+    settings = get_settings(task := read_text_task(Path("shared.task")))
+    cluster = create_running_cluster(4, **settings)
+    keyboards = [PretrainedKeyboard(task, f"{name}.txt") for name in ("empty", "text", "text")]
+    keyboards.append(Keyboard(task, "empty.txt"))
+
+    def train_keyboard(index):
+        client = cluster.peers[index].create_client()
+        return TrainingLoop(keyboards[index], task, client, f"{index}.npz").run_round()
+
+    with ThreadPoolExecutor(4) as executor:
+        outcomes = list(executor.map(train_keyboard, range(4)))
+    assert [outcome.merged_row_count for outcome in outcomes] == [3, 3, 3, 0]
+    assert np.flatnonzero(keyboards[0].merged_changes.any(axis=1)).tolist() == [1, 2, 4]
+    command = "predict --task shared.task --text empty.txt --top 1 good"
+    assert run_learn(f"{command} --model pretrained") == "night\n"
+    assert run_learn(f"{command} --model pretrained --checkpoint 0.npz") == "morning\n"
 
 
 def test_own_model_example_shares_a_network_with_scikit_learn(

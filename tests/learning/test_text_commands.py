@@ -1,10 +1,10 @@
+import re
 import unicodedata
 
 import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.main import main
-from tallynet.learning.text import split_words
 
 TEXT = "See you at the café.\nSee you at noon!\nI don't see you at the café\nДобрый день\n"
 
@@ -17,10 +17,6 @@ def create_input_files(tmp_path, monkeypatch):
 
 def run_learn(arguments):
     return CliRunner().invoke(main, ["learn", *arguments.split()])
-
-
-def test_words_keep_apostrophes_and_combining_marks():
-    assert split_words("Don\u2019t, हिन्दी: 42!") == ["don't", "हिन्दी", "42"]
 
 
 @pytest.mark.parametrize(
@@ -37,7 +33,9 @@ def test_words_keep_apostrophes_and_combining_marks():
 def test_saved_variants_of_a_text_give_the_same_task(tmp_path, variant):
     (tmp_path / "variant.txt").write_bytes(variant.encode())
     expected = run_learn("build text.txt --output expected.task").output
-    assert expected.startswith("--probes 9 --classes 12 --task-digest ")
+    assert re.fullmatch(
+        r"--probes \d+ --classes 12 --task-digest \w+ --minimum-label-votes 3\n", expected
+    )
     assert run_learn("build variant.txt --output actual.task").output == expected
 
 
@@ -47,6 +45,7 @@ def test_saved_variants_of_a_text_give_the_same_task(tmp_path, variant):
         ("café au lait".encode("cp1252"), "bad.txt is not UTF-8 text (byte 0xe9"),
         (TEXT.encode("utf-16"), "bad.txt is not UTF-8 text"),
         ("see you".encode("utf-16-le"), "bad.txt contains NUL bytes"),
+        pytest.param(b"a" * 2**24, "expected one message per line", id="long line"),
         (b"\n...\n", "no probe can be built from bad.txt"),
     ],
 )
@@ -57,37 +56,57 @@ def test_unusable_text_is_refused(tmp_path, content, message):
     assert message in result.output
 
 
-@pytest.mark.parametrize("model", ["count", "neural"])
-def test_prediction_lists_the_best_words_first(model):
+def test_prediction_lists_the_best_words_first(tmp_path):
     run_learn("build text.txt --output shared.task")
-    result = run_learn(f"predict --task shared.task --text text.txt --model {model} --top 2 You AT")
-    assert result.output.split() == ["the", "noon"]
+    (tmp_path / "contexts.txt").write_text("You AT\n\nsee\n")
+    (tmp_path / "empty.txt").touch()
+    command = "predict --task shared.task --text text.txt --top 2"
+    assert run_learn(f"{command} You AT").output == "the\nnoon\n"
+    assert run_learn(f"{command} --prefix NO you at").output == "noon\n"
+    lines = run_learn(f"{command} --contexts contexts.txt").output.splitlines()
+    assert [line.split("\t")[0] for line in lines] == ["the", "see", "you"]
+    assert lines[0] == "the\tnoon"
+    assert run_learn(f"{command} --contexts empty.txt").output == ""
+    assert run_learn(f"{command} --text empty.txt You AT").output == "the\nnoon\n"
 
 
-def test_damaged_or_foreign_files_are_refused(tmp_path):
+def test_evaluation_counts_the_words_that_were_suggested(tmp_path):
+    run_learn("build text.txt --output shared.task")
+    (tmp_path / "test.txt").write_text("see you at noon\nsee you at xyz\n")
+    output = run_learn("evaluate --task shared.task --text text.txt --test test.txt").output
+    assert " ".join(output.split()[:9]) == "8 words top-1 top-3 perplexity no network 75.00% 87.50%"
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("predict --task damaged.task", "damaged.task: it is damaged"),
+        ("predict --task text.txt", "text.txt: it is not a task file"),
+        ("predict --checkpoint text.txt", "not a readable checkpoint"),
+        ("predict --model neural", "use --model pretrained"),
+        ("predict --contexts text.txt see", "not both"),
+        ("evaluate", "too little text to hold some out"),
+    ],
+)
+def test_unusable_files_and_options_are_refused(tmp_path, arguments, message):
     run_learn("build text.txt --output shared.task")
     content = (tmp_path / "shared.task").read_bytes()
     (tmp_path / "damaged.task").write_bytes(content.replace(b"noon", b"moon"))
-    (tmp_path / "other.txt").write_text("entirely different words")
-    messages = {
-        "--task damaged.task --text text.txt": "damaged.task is damaged",
-        "--task text.txt --text text.txt": "text.txt is not a task file",
-        "--task shared.task --text other.txt": "other.txt has no word of the task's vocabulary",
-        "--task shared.task --text text.txt --checkpoint text.txt": "not a readable checkpoint",
-    }
-    for options, message in messages.items():
-        assert message in run_learn(f"predict {options}").output
-    assert "File exists" in run_learn("build other.txt --output shared.task").output
+    command, _, options = arguments.partition(" ")
+    result = run_learn(f"{command} --task shared.task --text text.txt {options}")
+    assert result.exit_code and message in result.output
 
 
 @pytest.mark.parametrize(
     ("options", "message"),
     [
         ("--bridge-budget 100", "need --bridge-period"),
-        ("--bridge-period 1 --bridge-stripes 25", "stripe_count is 25; expected 1 to 24"),
+        ("--bridge-period 1", "needs --pretrain"),
+        ("--output text.txt", "text.txt already exists"),
+        ("--output missing/shared.task", "missing is not a writable directory"),
     ],
 )
-def test_invalid_bridge_is_refused(tmp_path, options, message):
+def test_invalid_build_writes_nothing(tmp_path, options, message):
     result = run_learn(f"build text.txt --output shared.task {options}")
-    assert (result.exit_code, (tmp_path / "shared.task").exists()) == (2, False)
-    assert message in result.output
+    assert result.exit_code and message in result.output
+    assert [path.read_text(encoding="utf-8") for path in tmp_path.iterdir()] == [TEXT]

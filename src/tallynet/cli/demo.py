@@ -10,10 +10,12 @@ from rich.table import Table
 from tallynet.cli.options import rotation_option, vote_on_every_probe_option
 from tallynet.demo.runner import run_demo
 from tallynet.demo.scenario import Scenario
+from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES
 from tallynet.report.results import Report
 
 # 30% of fewer peers is no peer.
 MINIMUM_FAULT_PEER_COUNT = 4
+MINIMUM_LEARNING_PEER_COUNT = 8  # the eighth phone is the third of the largest language
 
 
 @click.command("demo")
@@ -64,6 +66,12 @@ def run_demo_command(
         partition_round=partition_round,
     )
     _check_faults(scenario)
+    if peer_count < MINIMUM_LEARNING_PEER_COUNT:
+        click.echo(
+            f"Warning: a label needs {DEFAULT_MINIMUM_LABEL_VOTES} phones of one language, so "
+            f"fewer than {MINIMUM_LEARNING_PEER_COUNT} phones learn almost nothing.",
+            err=True,
+        )
     log_directory = output_directory / "logs"
     log_directory.mkdir(parents=True, exist_ok=True)
 

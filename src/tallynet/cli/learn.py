@@ -1,9 +1,12 @@
 """`tallynet learn`: next-word models on text files."""
 
-import dataclasses
+import contextlib
+import importlib.util
+import itertools
 import logging
-import math
-from collections.abc import Callable
+import os
+import sys
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import click
@@ -15,25 +18,28 @@ from tallynet.cli.options import (
     OUTPUT_FILE,
     ROUND_NUMBER,
     SECONDS,
-    rotation_option,
     vote_on_every_probe_option,
 )
 from tallynet.client import Client
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT
-from tallynet.learning.checkpoint import restore_checkpoint
+from tallynet.learning.checkpoint import restore_checkpoint, save_checkpoint
 from tallynet.learning.count_model import CountModel
-from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
+from tallynet.learning.keyboard import task as keyboard_task
+from tallynet.learning.keyboard.learner import Keyboard, Metrics
+from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT, normalize_text
+from tallynet.learning.learner import State
+from tallynet.learning.neural_model import PRIVATE_EPOCH_COUNT, NeuralModel
 from tallynet.learning.next_word import NextWordModel
-from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
 from tallynet.learning.task import Task
-from tallynet.learning.text import MARKERS, Vocabulary, read_messages, split_words
-from tallynet.learning.text_task import build_text_task, read_text_task, write_text_task
-from tallynet.learning.training_loop import DEFAULT_TIMEOUT_SECONDS, TrainingLoop
+from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
+from tallynet.learning.text_task import Vocabulary, read_text_task
+from tallynet.learning.training_loop import DEFAULT_TIMEOUT_SECONDS, RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
+from tallynet.runtime.directory import CONFIG_NAME, lock_exclusively
+from tallynet.runtime.files import replace_file
 from tallynet.tally.vector import ABSTAIN
-
-MODEL_TYPES: dict[str, Callable[..., NextWordModel]] = {"count": CountModel, "neural": NeuralModel}
 
 task_option = click.option(
     "--task", "task_path", type=EXISTING_FILE, required=True, help="Output of `learn build`."
@@ -42,7 +48,17 @@ text_option = click.option(
     "--text", "text_path", type=EXISTING_FILE, required=True, help="This peer's private text."
 )
 model_option = click.option(
-    "--model", "model_name", type=click.Choice(list(MODEL_TYPES)), default="count"
+    "--model",
+    "model_name",
+    type=click.Choice(["count", "pretrained", "neural"]),
+    default="count",
+    help="`pretrained` needs a task built with --pretrain, and `neural` one of release 0.1.",
+)
+checkpoint_option = click.option(
+    "--checkpoint",
+    "checkpoint_path",
+    type=EXISTING_FILE,
+    help="Output of `learn train`. Without it, the model knows only the public and private text.",
 )
 
 
@@ -58,21 +74,33 @@ def learn() -> None:
     "--classes",
     "class_count",
     type=click.IntRange(len(MARKERS) + 1, 1_000_000),
-    default=CLASS_COUNT,
+    default=keyboard_task.DEFAULT_CLASS_COUNT,
     help="Maximum vocabulary size.",
 )
 @click.option(
     "--probes",
     "probe_count",
     type=click.IntRange(1, MAXIMUM_PROBE_COUNT),
-    default=PROBE_COUNT,
+    default=keyboard_task.DEFAULT_PROBE_COUNT,
     help="Maximum number of probes per round.",
 )
-@rotation_option
+@click.option(
+    "--minimum-label-votes",
+    type=click.IntRange(1, 1_000_000),
+    default=DEFAULT_MINIMUM_LABEL_VOTES,
+    help="Phones that must agree on a word. With 1, labels publish what one person typed.",
+)
+@click.option(
+    "--rotation-percent",
+    type=click.IntRange(0, 100),
+    expose_value=False,
+    deprecated="It has no effect: every round has new probes.",
+)
+@click.option("--pretrain", "has_network", is_flag=True, help="Add a pretrained neural network.")
 @click.option(
     "--bridge-period",
     type=click.IntRange(min=1),
-    help="Merge parameters of the neural models every this many rounds. Helps with few probes.",
+    help="Also merge the embeddings of the pretrained models, every this many rounds.",
 )
 @click.option(
     "--bridge-stripes",
@@ -93,26 +121,50 @@ def build_task(
     output_path: Path,
     class_count: int,
     probe_count: int,
-    rotation_percent: int,
+    minimum_label_votes: int,
+    has_network: bool,
     bridge_period: int | None,
     **bridge_options: int | None,
 ) -> None:
-    """Build the vocabulary and the probes from PUBLIC_TEXT.
+    """Build the vocabulary and the probes from PUBLIC_TEXT, which every phone receives.
 
     Prints the options of `tallynet cluster init` that create a network for them.
     """
     given_options = {name: value for name, value in bridge_options.items() if value is not None}
     if given_options and bridge_period is None:
         raise click.UsageError("--bridge-stripes and --bridge-budget need --bridge-period.")
-    task = build_text_task(public_text, class_count, probe_count, rotation_percent)
-    if bridge_period is not None:
-        try:
-            bridge = create_neural_bridge(task.class_count, period=bridge_period, **given_options)
-            task = dataclasses.replace(task, bridge=bridge)
-        except ValueError as error:
-            raise click.UsageError(str(error)) from error
-    write_text_task(output_path, task)
+    if bridge_period is not None and not has_network:
+        raise click.UsageError("--bridge-period needs --pretrain.")
+    _check_new_file(output_path)
+    if has_network:
+        _import_torch("--pretrain")
+    task = keyboard_task.build_task(
+        public_text,
+        class_count=class_count,
+        probe_count=probe_count,
+        minimum_label_votes=minimum_label_votes,
+    )
+    if has_network:
+        bridge_settings = {"period": bridge_period, **given_options} if bridge_period else None
+        task = _add_network(task, bridge_settings)
+    task.write_file(output_path)
     click.echo(task.format_init_options())
+
+
+def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> KeyboardTask:
+    from tallynet.learning.keyboard.network import WordNetwork, pretrain_weights
+    from tallynet.learning.keyboard.pretrained import create_network_bridge
+
+    def add_weights(weights: State) -> KeyboardTask:
+        bridge = create_network_bridge(weights, **bridge_settings) if bridge_settings else None
+        return task.add_network(weights, bridge)
+
+    try:  # before the training, which takes minutes
+        add_weights(WordNetwork(task.class_count).get_weights())
+    except ValueError as error:
+        raise click.UsageError(str(error)) from error
+    report_progress = _create_progress_reporter("pretraining")
+    return add_weights(pretrain_weights(task.public_tokens, task.class_count, report_progress))
 
 
 @learn.command("train")
@@ -133,7 +185,7 @@ def build_task(
     "--timeout",
     type=SECONDS,
     default=DEFAULT_TIMEOUT_SECONDS,
-    help="Longest wait for a round's labels.",
+    help="Longest wait for the peer, and for a round's labels.",
 )
 def train_model(
     peer_directory: Path,
@@ -145,34 +197,64 @@ def train_model(
     votes_on_every_probe: bool,
     timeout: float,
 ) -> None:
-    """Vote and distill through the running peer of PEER_DIRECTORY."""
+    """Vote and learn through the peer of PEER_DIRECTORY. New text is read in every round."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    task = read_text_task(task_path)
-    model = _create_model(model_name, task, text_path, votes_on_every_probe)
     client = Client.from_peer_directory(peer_directory)
-    loop = TrainingLoop(model, task, client, checkpoint_path, timeout_seconds=timeout)
-    while loop.completed_round < last_round:
-        record, labels, _, merged_row_count = loop.run_round()
-        click.echo(
-            f"round {record.round}: {len(record.participants)} of {record.registered_count} peers "
-            f"voted; {np.count_nonzero(labels != ABSTAIN)} of {len(labels)} probes have a label"
-            + (f"; {merged_row_count} rows merged" if task.bridge else "")
-        )
+    message = f"another `learn train` uses the peer in {peer_directory}; a peer has one vote"
+    with lock_exclusively(peer_directory / CONFIG_NAME, message), _lock_checkpoint(checkpoint_path):
+        task, model = read_text_task(task_path), None
+        if isinstance(task, Task):
+            model = _create_format_1_model(
+                model_name, task, text_path, checkpoint_path.exists(), votes_on_every_probe
+            )
+        elif votes_on_every_probe:
+            raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
+        learner = model or _create_keyboard(model_name, task, text_path)
+        loop = TrainingLoop(learner, task, client, checkpoint_path, timeout_seconds=timeout)
+        while loop.completed_round < last_round:
+            click.echo(_format_outcome(loop.run_round(last_round), task.bridge is not None))
+            if isinstance(learner, Keyboard):
+                _print_progress(learner, loop.completed_round, last_round)
     click.echo(f"{checkpoint_path} holds the model after round {loop.completed_round}.")
+
+
+def _format_outcome(outcome: RoundOutcome, has_bridge: bool) -> str:
+    record, labels, _, merged_row_count = outcome
+    return (
+        f"round {record.round}: {len(record.participants)} of {record.registered_count} peers "
+        f"voted; {np.count_nonzero(labels != ABSTAIN)} of {len(labels)} probes have a label"
+        + (f"; {merged_row_count} rows merged" if has_bridge else "")
+    )
+
+
+def _print_progress(keyboard: Keyboard, completed_round: int, last_round: int) -> None:
+    baseline, metrics = keyboard.compare_models()
+    is_new = keyboard.label_round == completed_round
+    summary = "new model" if is_new else f"kept the better model of round {keyboard.label_round}"
+    details = "too little text to hold some out"
+    if metrics.word_count:
+        details = (
+            f"top-1 {metrics.top_1:.1%} ({baseline.top_1:.1%} with no network), "
+            f"top-3 {metrics.top_3:.1%} ({baseline.top_3:.1%}), "
+            f"perplexity {metrics.perplexity:.1f} ({baseline.perplexity:.1f})"
+        )
+    click.echo(f"  [{completed_round}/{last_round}] {summary}; {details}")
 
 
 @learn.command("predict")
 @click.argument("words", nargs=-1)
 @task_option
 @text_option
-@click.option(
-    "--checkpoint",
-    "checkpoint_path",
-    type=EXISTING_FILE,
-    help="Output of `learn train`. Without it, the model knows only the private text.",
-)
+@checkpoint_option
 @model_option
 @click.option("--top", "word_count", type=click.IntRange(min=1), default=5, help="Words to print.")
+@click.option("--prefix", default="", help="The letters of the next word that are already typed.")
+@click.option(
+    "--contexts",
+    "contexts_path",
+    type=EXISTING_FILE,
+    help="In place of WORDS: for each line of this file, print a line of tab-separated words.",
+)
 def predict_words(
     words: tuple[str, ...],
     task_path: Path,
@@ -180,24 +262,185 @@ def predict_words(
     checkpoint_path: Path | None,
     model_name: str,
     word_count: int,
+    prefix: str,
+    contexts_path: Path | None,
 ) -> None:
     """Print the most likely words after a message that starts with WORDS, best first."""
-    task = read_text_task(task_path)
-    model = _create_model(model_name, task, text_path)
+    if words and contexts_path:
+        raise click.UsageError("give WORDS or --contexts, not both.")
+    task, prefix = read_text_task(task_path), normalize_text(prefix)
+    messages = read_lines([contexts_path]) if contexts_path else [" ".join(words)]
+    if isinstance(task, Task):
+        model = _create_format_1_model(model_name, task, text_path, checkpoint_path is not None)
+        if checkpoint_path is not None:
+            restore_checkpoint(checkpoint_path, model, task.compute_digest())
+        rows = Vocabulary(task).suggest_words(model, messages, word_count, prefix)
+    else:
+        keyboard = _create_keyboard(model_name, task, text_path, checkpoint_path)
+        rows = keyboard.suggest_words(messages, word_count, prefix)
+    for line in map("\t".join, rows) if contexts_path else itertools.chain(*rows):
+        click.echo(line)
+
+
+@learn.command("evaluate")
+@task_option
+@text_option
+@checkpoint_option
+@model_option
+@click.option(
+    "--test",
+    "test_path",
+    type=EXISTING_FILE,
+    show_default="the held-out end of --text",
+    help="Messages to predict.",
+)
+def evaluate_model(
+    task_path: Path,
+    text_path: Path,
+    checkpoint_path: Path | None,
+    model_name: str,
+    test_path: Path | None,
+) -> None:
+    """Compare the model with the best one that needs no network."""
+    keyboard = _create_keyboard(model_name, read_text_task(task_path), text_path, checkpoint_path)
+    baseline, metrics = keyboard.compare_models(test_path)
+    if metrics.word_count == 0:
+        raise OperatorError(
+            f"{test_path} has no words"
+            if test_path
+            else f"{text_path} has too little text to hold some out; "
+            f"expected {MINIMUM_HELD_OUT_TEXT_COUNT} words, or --test"
+        )
+    rows = {"no network": baseline}
+    if checkpoint_path:
+        rows[f"labels to round {keyboard.label_round}"] = metrics
+    _print_metrics(rows)
+
+
+@learn.command("rollback")
+@task_option
+@text_option
+@click.option(
+    "--checkpoint", "checkpoint_path", type=EXISTING_FILE, required=True, help="File to change."
+)
+@model_option
+def roll_back_model(
+    task_path: Path, text_path: Path, checkpoint_path: Path, model_name: str
+) -> None:
+    """Return to the model before the current one, until a later round has a better one."""
+    keyboard = _create_keyboard(model_name, read_text_task(task_path), text_path)
+    with _lock_checkpoint(checkpoint_path):
+        header = restore_checkpoint(checkpoint_path, keyboard, keyboard.task.compute_digest())
+        keyboard.roll_back()
+        save_checkpoint(checkpoint_path, keyboard, header)
+    click.echo(f"{checkpoint_path} now uses the labels to round {keyboard.label_round}.")
+
+
+@learn.command("export")
+@task_option
+@text_option
+@checkpoint_option
+@click.option("--output", "output_path", type=OUTPUT_FILE, required=True, help="New ONNX file.")
+def export_network(
+    task_path: Path, text_path: Path, checkpoint_path: Path | None, output_path: Path
+) -> None:
+    """Distill the labels of a `pretrained` model into its network, and write that as ONNX.
+
+    The network needs no table. If it is worse on the held-out text, the local one is written.
+    """
+    _check_new_file(output_path)
+    _import_torch("`learn export`", "onnxscript", "onnx")
+    from tallynet.learning.keyboard.pretrained import PretrainedKeyboard, export_onnx
+
+    keyboard = _create_keyboard("pretrained", read_text_task(task_path), text_path, checkpoint_path)
+    assert isinstance(keyboard, PretrainedKeyboard)
+    network = keyboard.distill_network(_create_progress_reporter("distillation"))
+    replace_file(output_path, export_onnx(keyboard.task, network.weights))
+    if network.local_metrics.word_count:
+        _print_metrics({"local": network.local_metrics, "distilled": network.distilled_metrics})
+    click.echo(f"{output_path} has the {'distilled' if network.is_distilled else 'local'} network.")
+
+
+def _create_keyboard(
+    model_name: str, task: KeyboardTask | Task, text_path: Path, checkpoint_path: Path | None = None
+) -> Keyboard:
+    if isinstance(task, Task):
+        raise OperatorError("this needs a new task: the task file is of release 0.1")
+    if model_name == "neural":
+        raise click.UsageError(
+            "--model neural is only for tasks of release 0.1; "
+            "use --model pretrained, with a task of `learn build --pretrain`."
+        )
+    if model_name == "count":
+        keyboard = Keyboard(task, text_path)
+    else:
+        _import_torch("--model pretrained")
+        from tallynet.learning.keyboard.pretrained import PretrainedKeyboard
+
+        keyboard = PretrainedKeyboard(task, text_path)
     if checkpoint_path is not None:
-        restore_checkpoint(checkpoint_path, model, task.compute_digest())
-    context = Vocabulary(task.class_names).encode_context(split_words(" ".join(words)))
-    scores = model.score_words(context)
-    for index in np.argsort(-scores, kind="stable")[:word_count]:
-        if math.isfinite(scores[index]):
-            click.echo(task.class_names[index])
+        restore_checkpoint(checkpoint_path, keyboard, task.compute_digest())
+    return keyboard
 
 
-def _create_model(
-    model_name: str, task: Task, text_path: Path, votes_on_every_probe: bool = False
+def _create_format_1_model(
+    model_name: str,
+    task: Task,
+    text_path: Path,
+    has_checkpoint: bool,
+    votes_on_every_probe: bool = False,
 ) -> NextWordModel:
-    examples = Vocabulary(task.class_names).encode_examples(read_messages([text_path]))
-    if len(examples.targets) == 0:
-        raise OperatorError(f"{text_path} has no word of the task's vocabulary")
-    create_model = MODEL_TYPES[model_name]
-    return create_model(task.class_count, examples, votes_on_every_probe=votes_on_every_probe)
+    if model_name == "pretrained":
+        raise OperatorError("the task has no pretrained network; build it with --pretrain")
+    examples = Vocabulary(task).encode_examples(read_lines([text_path]))
+    if model_name == "count":
+        return CountModel(task.class_count, examples, votes_on_every_probe=votes_on_every_probe)
+    return NeuralModel(
+        task.class_count,
+        examples,
+        votes_on_every_probe=votes_on_every_probe,
+        private_epoch_count=0 if has_checkpoint else PRIVATE_EPOCH_COUNT,
+    )
+
+
+def _import_torch(feature: str, module_name: str = "torch", extra_name: str = "torch") -> None:
+    if not all(map(importlib.util.find_spec, ("torch", module_name))):
+        raise OperatorError(f'{feature} needs an extra: pip install ".[{extra_name}]" in a clone')
+    import torch
+
+    # The matrices are small, so more threads would mostly wait for each other.
+    torch.set_num_threads(min(torch.get_num_threads(), 4 if feature == "--pretrain" else 1))
+
+
+def _check_new_file(path: Path) -> None:
+    if path.exists():
+        raise OperatorError(f"{path} already exists")
+    if not os.access(path.parent, os.W_OK):
+        raise OperatorError(f"cannot write {path}: {path.parent} is not a writable directory")
+
+
+@contextlib.contextmanager
+def _lock_checkpoint(path: Path) -> Iterator[None]:
+    """The lock is on another file, because each round replaces the checkpoint."""
+    lock_path = path.with_name(f".{path.name}.lock")
+    try:
+        lock_path.touch()
+    except OSError as error:
+        raise OperatorError(f"cannot write checkpoint {path}: {error.strerror}") from error
+    with lock_exclusively(lock_path, f"a running `learn train` uses the checkpoint {path}"):
+        yield
+
+
+def _create_progress_reporter(name: str) -> Callable[[int, int], None]:
+    def report_progress(step: int, step_count: int) -> None:
+        if 10 * step // step_count > 10 * (step - 1) // step_count and sys.stderr.isatty():
+            click.echo(f"{name}: {100 * step // step_count}%", err=True)
+
+    return report_progress
+
+
+def _print_metrics(rows: dict[str, Metrics]) -> None:
+    title = f"{next(iter(rows.values())).word_count} words"
+    click.echo(f"{title:24}{'top-1':>8}{'top-3':>8}{'perplexity':>12}")
+    for name, metrics in rows.items():
+        click.echo(f"{name:24}{metrics.top_1:8.2%}{metrics.top_3:8.2%}{metrics.perplexity:12.1f}")

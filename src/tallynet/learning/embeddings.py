@@ -56,6 +56,8 @@ class Embeddings:
 
     def train_epoch(self, examples: Examples) -> None:
         """Make one pass over `examples`. The result is a pure function of the state and them."""
+        if len(examples.targets) == 0:
+            return
         self._epoch_count += 1
         random = np.random.default_rng([self._epoch_count, len(examples.targets)])
         self.is_seen[examples.targets] = True

@@ -87,7 +87,7 @@ class NeuralModel:
         _, (logits,) = next(self.embeddings.iterate_logits(context[None]))
         counts = self._bigrams.get_counts(append_words(context[1:], seen_words))
         scores = np.full(self._class_count, -np.inf)
-        scores[seen_words] = _compute_scores(counts, logits - logits.max())
+        scores[seen_words] = _compute_scores(counts, logits - logits.max(initial=-np.inf))
         return scores
 
     def describe_architecture(self) -> Architecture:

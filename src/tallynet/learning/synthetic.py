@@ -12,6 +12,7 @@ import numpy as np
 from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples, concatenate_examples, select_distinct_contexts
 from tallynet.learning.task import Task
+from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES
 
 CLASS_COUNT = 32_000
 PROBE_COUNT = 50_000
@@ -109,7 +110,10 @@ class SyntheticCorpus:
         # Contexts repeat: 500,000 distinct ones take about 1,400,000 examples.
         text = self.generate_fleet_examples(Stream.PROBES, phone_count, 4 * pool_size)
         probe_pool = select_distinct_contexts(text.contexts, pool_size)
-        return Task(probe_pool, CLASS_COUNT, PROBE_COUNT, rotation_count)
+        if rotation_count == 0:  # by last word, so that a slice of a vote reveals few others
+            probe_pool = probe_pool[np.lexsort(probe_pool.T)]
+        sizes = (CLASS_COUNT, PROBE_COUNT, rotation_count)
+        return Task(probe_pool, *sizes, minimum_label_votes=DEFAULT_MINIMUM_LABEL_VOTES)
 
     def generate_private_examples(self, phone_index: int) -> Examples:
         """Return everything that one phone types, in typing order."""

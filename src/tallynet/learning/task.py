@@ -43,6 +43,7 @@ class BaseTask(abc.ABC):
             class_count=max(self.class_count, bridge.class_count if bridge else 0),
             averaged_probe_count=averaged_probe_count,
             task_digest=self.compute_digest(),
+            minimum_label_votes=self.minimum_label_votes,
         )
 
     def format_init_options(self) -> str:
@@ -51,7 +52,10 @@ class BaseTask(abc.ABC):
         options = f"--probes {settings.probe_count} --classes {settings.class_count}"
         if self.bridge:
             options += f" --averaged-probes {settings.averaged_probe_count}"
-        return f"{options} --task-digest {settings.task_digest}"
+        options += f" --task-digest {settings.task_digest}"
+        if self.minimum_label_votes > 1:
+            options += f" --minimum-label-votes {self.minimum_label_votes}"
+        return options
 
 
 def check_bridge_size(bridge: Bridge | None, probe_count: int) -> None:

@@ -1,26 +1,30 @@
-"""The task file: the vocabulary and the probes that all text learners of a network share."""
+"""Task files of either format, and the models of format 1, whose probes are two-word contexts."""
 
-from collections.abc import Sequence
+import unicodedata
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 import numpy as np
+import regex
 
-from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Bridge
-from tallynet.learning.next_word import select_distinct_contexts
+from tallynet.learning.keyboard.task import MAXIMUM_TASK_BYTES, KeyboardTask, decode_task
+from tallynet.learning.learner import Array
+from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
-from tallynet.learning.text import UNKNOWN_CLASS, Vocabulary, read_messages
-from tallynet.runtime.files import write_new_file
+from tallynet.learning.text import MARKERS, START_CLASS, UNKNOWN_CLASS
+from tallynet.runtime.documents import parse_file
 
-# With rotation, the pool holds at most this many times the probes of one round.
-POOL_SIZE_FACTOR = 10
-_PROBE_TYPE = np.dtype("<i4")
+# The vocabulary of a format 1 task consists of the matches of this pattern, so it must not change.
+_WORD_PATTERN = regex.compile(r"[\p{L}\p{N}][\p{L}\p{M}\p{N}]*(?:'\p{L}[\p{L}\p{M}]*)*")
 
 
-class _TaskFile(msgspec.Struct):
-    format_version: Literal[1]
+class _Header(msgspec.Struct):
+    format_version: int
+
+
+class _TaskFile(_Header):
     words: tuple[str, ...]
     probe_pool: bytes  # pairs of little-endian int32 class indices
     probe_count: int
@@ -29,51 +33,51 @@ class _TaskFile(msgspec.Struct):
     digest: str
 
 
-def build_text_task(
-    paths: Sequence[Path], class_count: int, probe_count: int, rotation_percent: int
-) -> Task:
-    """Build a task from public text. Both counts are reduced to what the text supplies."""
-    vocabulary = Vocabulary.from_messages(read_messages(paths), class_count)
-    contexts = vocabulary.encode_examples(read_messages(paths)).contexts
-    contexts = contexts[contexts[:, 1] != UNKNOWN_CLASS]
-    if len(contexts) == 0:
-        raise OperatorError(f"no probe can be built from {', '.join(map(str, paths))}: no words")
-    pool_size = probe_count * (POOL_SIZE_FACTOR if rotation_percent else 1)
-    pool = select_distinct_contexts(np.random.default_rng(0).permutation(contexts), pool_size)
-    probe_count = min(probe_count, len(pool))
-    rotation_count = probe_count * rotation_percent // 100 if len(pool) > probe_count else 0
-    return Task(pool, len(vocabulary.words), probe_count, rotation_count, vocabulary.words)
+def read_text_task(path: Path) -> KeyboardTask | Task:
+    return parse_file(path, _decode_text_task, MAXIMUM_TASK_BYTES)
 
 
-def write_text_task(path: Path, task: Task) -> None:
-    """Create `path`, which must not exist."""
-    pool = task.probe_pool.astype(_PROBE_TYPE).tobytes()
-    content = _TaskFile(
-        1,
-        task.class_names,
-        pool,
-        task.probe_count,
-        task.rotation_count,
-        task.bridge,
-        task.compute_digest(),
-    )
-    write_new_file(path, msgspec.msgpack.encode(content), mode=0o644)
-
-
-def read_text_task(path: Path) -> Task:
+def _decode_text_task(data: bytes) -> KeyboardTask | Task:
     try:
-        content = msgspec.msgpack.decode(path.read_bytes(), type=_TaskFile)
-        pool = np.frombuffer(content.probe_pool, _PROBE_TYPE).reshape(-1, 2)
-        task = Task(
-            pool,
-            len(content.words),
-            content.probe_count,
-            content.rotation_count,
-            content.words,
-            content.bridge,
-        )
-    except (msgspec.DecodeError, ValueError) as error:
-        raise OperatorError(f"{path} is not a task file of `tallynet learn`: {error}") from error
+        if msgspec.msgpack.decode(data, type=_Header).format_version != 1:
+            return decode_task(data)
+        content = msgspec.msgpack.decode(data, type=_TaskFile)
+    except msgspec.DecodeError as error:
+        raise ValueError(f"it is not a task file of `tallynet learn`: {error}") from error
+    pool = np.frombuffer(content.probe_pool, "<i4").reshape(-1, 2)
+    sizes = (len(content.words), content.probe_count, content.rotation_count)
+    task = Task(pool, *sizes, content.words, content.bridge)
     if task.compute_digest() != content.digest:
-        raise OperatorError(f"{path} is damaged: its content does not match its digest")
+        raise ValueError("it is damaged: its content does not match its digest")
     return task
+
+
+class Vocabulary:
+    """The words and the tokenizer of a format 1 task."""
+
+    def __init__(self, task: Task) -> None:
+        self._words = task.class_names
+        self._classes = {word: index for index, word in enumerate(self._words)}
+
+    def encode_examples(self, lines: Iterable[str]) -> Examples:
+        """Return one example for each word of `lines` that is in the vocabulary."""
+        classes = np.fromiter((i for line in lines for i in self._encode_line(line)), np.int32)
+        positions = np.flatnonzero(classes >= len(MARKERS))
+        contexts = np.stack([classes[positions - 2], classes[positions - 1]], axis=1)
+        return Examples(contexts, classes[positions])
+
+    def suggest_words(
+        self, model: NextWordModel, messages: Iterable[str], word_count: int, prefix: str
+    ) -> Iterator[list[str]]:
+        is_candidate = np.array([word.startswith(prefix) for word in self._words])
+        for message in messages:
+            context: Array = np.array(self._encode_line(message)[-2:], np.int32)
+            scores = model.score_words(context)
+            indices = np.flatnonzero(is_candidate & np.isfinite(scores))
+            best = indices[np.argsort(-scores[indices], kind="stable")[:word_count]]
+            yield [self._words[index] for index in best]
+
+    def _encode_line(self, line: str) -> list[int]:
+        normalized = unicodedata.normalize("NFKC", line).lower()
+        words = _WORD_PATTERN.findall(normalized.replace("\N{RIGHT SINGLE QUOTATION MARK}", "'"))
+        return [START_CLASS] * 2 + [self._classes.get(word, UNKNOWN_CLASS) for word in words]

@@ -6,6 +6,7 @@ import numpy as np
 import torch
 from numpy.typing import ArrayLike
 
+from tallynet.learning.arrays import convert_features
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
@@ -44,12 +45,19 @@ class TorchLearner(FeatureLearner):
         create_optimizer: OptimizerFactory = torch.optim.Adam,
         epoch_count: int = 20,
         batch_size: int = 32,
-        evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
+        evidence_radius: float | None = None,
         row_width: int = DEFAULT_ROW_WIDTH,
     ) -> None:
         for name, count in (("epoch_count", epoch_count), ("batch_size", batch_size)):
             if count < 1:
                 raise ValueError(f"{name} is {count}; expected at least 1")
+        if evidence_radius is None:
+            if convert_features("features", features).dtype.kind in "iu":
+                raise ValueError(
+                    "features are integers, and a distance between token ids is meaningless; give "
+                    "evidence_radius (math.inf votes on every probe), or use a Keyboard for text"
+                )
+            evidence_radius = DEFAULT_EVIDENCE_RADIUS
         self.module = module
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count

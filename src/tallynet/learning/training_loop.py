@@ -205,7 +205,10 @@ class TrainingLoop:
             if vote is not None:
                 self._submit_vote(vote, timeout)
             labels = self._client.get_labels(round_number, timeout)
-            return RoundLabels(round_number, labels, labels.clip(max=0).astype(np.int8))
+            exponents = labels.clip(max=0).astype(np.int8)
+            if self._status.minimum_label_votes > 1:
+                exponents = self._client.get_count_exponents(round_number, timeout)
+            return RoundLabels(round_number, labels, exponents)
 
         if round_number not in self._recent_labels:
             result = self._retry_round_request(round_number, request_labels)
@@ -318,6 +321,13 @@ def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
             f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
             f"task digest {status.task_digest or 'unset'}); "
             f"this task needs a network created with {task.format_init_options()}"
+        )
+    if status.minimum_label_votes < task.minimum_label_votes:
+        _logger.warning(
+            "the network's minimum label votes is %d, and the task's is %d: "
+            "a label can publish what fewer peers voted",
+            status.minimum_label_votes,
+            task.minimum_label_votes,
         )
 
 

@@ -1,0 +1,247 @@
+"""One phone's keyboard: it votes, keeps the better of two models, and suggests words."""
+
+import functools
+import logging
+import math
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from tallynet.errors import OperatorError
+from tallynet.learning.keyboard.label_log import LabelLog, select_probes
+from tallynet.learning.keyboard.predictor import (
+    TABLE_KEYS,
+    LanguageModel,
+    Predictor,
+    Scores,
+    WordFrequencies,
+)
+from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.tokens import (
+    Text,
+    encode_lines,
+    remove_empty_messages,
+    split_held_out,
+)
+from tallynet.learning.keyboard.voter import Voter
+from tallynet.learning.learner import Array, RoundLabels, State
+from tallynet.learning.text import START_CLASS, read_lines
+
+_CONTEXT_BATCH_SIZE = 4096
+_logger = logging.getLogger(__name__)
+
+
+class Metrics(NamedTuple):
+    top_1: float
+    top_3: float
+    perplexity: float
+    word_count: int
+
+    @classmethod
+    def from_scores(cls, scores: Scores) -> "Metrics":
+        if len(scores.ranks) == 0:
+            return cls(math.nan, math.nan, math.nan, 0)
+        top_1, top_3 = (float(np.mean(scores.ranks < count)) for count in (1, 3))
+        return cls(top_1, top_3, math.exp(scores.losses.mean()), len(scores.ranks))
+
+
+class Comparison(NamedTuple):
+    baseline: Metrics  # of the best model that needs no network
+    model: Metrics
+
+
+class _Model(NamedTuple):
+    label_round: int
+    weights: State  # of the base; empty unless the keyboard trains it
+    offsets: Array = np.zeros(len(TABLE_KEYS))
+
+
+class PrivateText:
+    """A file with one message per line. Neither votes nor training use its held-out end."""
+
+    def __init__(self, task: KeyboardTask, path: Path) -> None:
+        self._task = task
+        self.version = _get_file_version(path)
+        text = encode_lines(read_lines([path]), task.tokenizer, task.words)
+        self.whole = Text(text.words, remove_empty_messages(text.tokens))
+        training, self.held_out = split_held_out(self.whole.tokens)
+        self.training = Text(text.words, training)
+
+    @functools.cached_property
+    def voter(self) -> Voter:
+        return Voter(self._task, self.training)
+
+
+class Keyboard:
+    """A `ScheduledLearner`. Without `language_model` it is the count model.
+
+    It reads `text_path` again whenever that file has changed. After each round it compares the new
+    model with the current one on its held-out text, and keeps the current one if that is better.
+    """
+
+    def __init__(
+        self, task: KeyboardTask, text_path: str | Path, language_model: LanguageModel | None = None
+    ) -> None:
+        self.task = task
+        self._text_path = Path(text_path)
+        self._language_model = language_model
+        self._log = LabelLog()
+        self._models: list[_Model] = []  # the current one, then the one before it
+        self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
+        self._set_text(PrivateText(task, self._text_path))
+
+    @property
+    def label_round(self) -> int:
+        """The last round whose labels the current model uses."""
+        return self._models[0].label_round if self._models else 0
+
+    def create_vote(self, previous: RoundLabels | None) -> Array:
+        self._reload_text()
+        round_number = previous.round + 1 if previous else 1
+        elected_words = set(self._log.spellings.tolist())
+        probes = select_probes(self.task, previous)
+        return self._text.voter.create_vote(round_number, probes, elected_words)
+
+    def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
+        self._reload_text()
+        results = list(rounds)
+        self._log = self._log.append_rounds(self.task, previous, results)
+        current, current_metrics = self._assess_model(self._get_current_model())
+        candidate, metrics = self._assess_model(_Model(results[-1].round, self._train_weights()))
+        if len(self._text.held_out) == 0 or metrics.perplexity <= current_metrics.perplexity:
+            self._models = [candidate, current]
+        else:
+            self._models = [current, *self._models[1:]]
+        self._assessments = [
+            (model, metrics)
+            for model, metrics in self._assessments
+            if model is self._models[0] or model.label_round == 0
+        ]
+
+    def roll_back(self) -> None:
+        """Return to the model before the current one."""
+        if len(self._models) < 2:
+            raise OperatorError("the checkpoint has no earlier model")
+        del self._models[0]
+
+    def get_state(self) -> State:
+        state = self._log._asdict()
+        for index, model in enumerate(self._models):
+            state[f"model{index}.label_round"] = np.array(model.label_round)
+            state[f"model{index}.offsets"] = model.offsets
+            state |= _add_prefix(f"model{index}.weights.", model.weights)
+        return state
+
+    def set_state(self, state: State) -> None:
+        self._log = LabelLog.from_state(state)
+        self._assessments = []
+        self._models = [
+            _Model(
+                int(part["label_round"]),
+                _select_prefix("weights.", part) or _NO_WEIGHTS,
+                part["offsets"],
+            )
+            for index in (0, 1)
+            if (part := _select_prefix(f"model{index}.", state))
+        ]
+
+    def suggest_words(
+        self, messages: Iterable[str], word_count: int, prefix: str = ""
+    ) -> Iterator[list[str]]:
+        """Yield the likeliest next words of each message that start with `prefix`, best first."""
+        predictor = self._create_predictor(self._get_current_model(), self._text.whole)
+        candidates = np.flatnonzero([word.startswith(prefix) for word in predictor.words])
+        tokens = encode_lines([*messages, ""], self.task.tokenizer, predictor.words).tokens
+        positions = np.flatnonzero(tokens == START_CLASS)[1:]
+        for start in range(0, len(positions), _CONTEXT_BATCH_SIZE):
+            batch = positions[start : start + _CONTEXT_BATCH_SIZE]
+            for row in predictor.iterate_probabilities(tokens, batch):
+                best = _select_highest(row[candidates] if prefix else row, word_count)
+                yield [predictor.words[index] for index in candidates[best]]
+
+    def compare_models(self, test_path: Path | None = None) -> Comparison:
+        """Measure on the messages of `test_path`, or on the held-out text."""
+
+        def measure_model(model: _Model) -> Metrics:
+            if test_path is None:
+                return self._assess_model(model)[1]
+            predictor = self._create_predictor(model, self._text.whole)
+            test = encode_lines(read_lines([test_path]), self.task.tokenizer, predictor.words)
+            return Metrics.from_scores(predictor.score_text(test.tokens))
+
+        baselines = [
+            self._assess_model(_Model(0, weights))
+            for weights in (self._train_local_weights(), _NO_WEIGHTS)
+        ]
+        baseline = min(baselines, key=lambda assessment: assessment[1].perplexity)[0]
+        return Comparison(measure_model(baseline), measure_model(self._get_current_model()))
+
+    def _train_local_weights(self) -> State:
+        """Return the weights of a base that has learned from the private text alone."""
+        return _NO_WEIGHTS
+
+    def _train_weights(self) -> State:
+        """Return the weights of the next model."""
+        return self._train_local_weights()
+
+    def _create_base(self, weights: State) -> LanguageModel:
+        return self._language_model or WordFrequencies(self.task)
+
+    def _get_current_model(self) -> _Model:
+        if self._models:
+            return self._models[0]
+        return self._assess_model(_Model(0, self._train_local_weights()))[0]
+
+    def _assess_model(self, model: _Model) -> tuple[_Model, Metrics]:
+        """Return `model` with offsets that fit the held-out text, and its metrics on that text."""
+        for known, metrics in self._assessments:
+            if known.label_round == model.label_round and known.weights is model.weights:
+                return known, metrics
+        predictor = self._create_predictor(model, self._text.training)
+        predictor.fit_offsets(self._text.held_out)
+        metrics = Metrics.from_scores(predictor.score_text(self._text.held_out))
+        self._assessments.append((model._replace(offsets=predictor.offsets), metrics))
+        return self._assessments[-1]
+
+    def _create_predictor(self, model: _Model, text: Text) -> Predictor:
+        fleet = self._log.count_votes(model.label_round, self.task.minimum_label_votes)
+        predictor = Predictor(self.task, text, fleet, self._create_base(model.weights))
+        predictor.offsets = model.offsets
+        return predictor
+
+    def _set_text(self, text: PrivateText) -> None:
+        self._text = text
+        self._assessments = []
+
+    def _reload_text(self) -> None:
+        try:
+            if _get_file_version(self._text_path) != self._text.version:
+                self._set_text(PrivateText(self.task, self._text_path))
+        except (OSError, OperatorError) as error:  # another program may be writing the file
+            _logger.warning("using the previous text: %s", error)
+
+
+_NO_WEIGHTS: State = {}
+
+
+def _add_prefix(prefix: str, state: State) -> dict[str, Array]:
+    return {prefix + name: array for name, array in state.items()}
+
+
+def _select_prefix(prefix: str, state: State) -> State:
+    return {name[len(prefix) :]: array for name, array in state.items() if name.startswith(prefix)}
+
+
+def _get_file_version(path: Path) -> tuple[int, ...]:
+    """A pipe can be read only once, so it has one version."""
+    status = path.stat()
+    return (status.st_ino, status.st_size, status.st_mtime_ns) if path.is_file() else ()
+
+
+def _select_highest(values: Array, count: int) -> Array:
+    """Return the indices of the highest positive values; the lowest index first on a tie."""
+    threshold = np.partition(values, -count)[-count] if count < len(values) else 0
+    indices = np.flatnonzero((values >= threshold) & (values > 0))
+    return indices[np.argsort(-values[indices], kind="stable")[:count]]

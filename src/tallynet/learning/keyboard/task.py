@@ -1,0 +1,212 @@
+"""The task file: the vocabulary, public text, probe pool and network that all phones share."""
+
+import functools
+import hashlib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Literal, Self
+
+import msgspec
+import numpy as np
+
+from tallynet.errors import OperatorError
+from tallynet.learning.bridge import Bridge
+from tallynet.learning.keyboard.ngrams import NgramTable
+from tallynet.learning.keyboard.schedule import (
+    MAXIMUM_ORDER,
+    Pool,
+    Schedule,
+    count_useful_probes,
+    create_pool,
+)
+from tallynet.learning.keyboard.spelling import Spelling
+from tallynet.learning.keyboard.tokens import (
+    WORD_TOKENIZER,
+    Tokenizer,
+    encode_lines,
+    remove_empty_messages,
+)
+from tallynet.learning.learner import Array, State
+from tallynet.learning.task import BaseTask, check_bridge_size
+from tallynet.learning.text import (
+    DEFAULT_MINIMUM_LABEL_VOTES,
+    MARKERS,
+    START_CLASS,
+    UNKNOWN_CLASS,
+    read_lines,
+)
+from tallynet.runtime.documents import parse_file
+from tallynet.runtime.files import replace_file
+
+DEFAULT_CLASS_COUNT = 32_000
+DEFAULT_PROBE_COUNT = 50_000
+# Every phone holds the n-grams of this much public text, in about 60 bytes per token.
+MAXIMUM_PUBLIC_TOKEN_COUNT = 2_000_000
+SPELLING_PERCENT = 6  # of the probes
+COUNT_DISCOUNT = 0.6  # a word that followed a context once is less likely than its count says
+MAXIMUM_TASK_BYTES = 2**28
+_BATCH_TOKEN_COUNT = 2**20
+
+
+class _StoredArray(msgspec.Struct, frozen=True):
+    dtype: Literal["|u1", "<u2", "<u4", "<f2"]
+    shape: tuple[int, ...]
+    data: bytes
+
+    @classmethod
+    def from_array(cls, array: Array) -> Self:
+        """Store floats as float16, and natural numbers in as few bytes as they need."""
+        dtype: Any = "<f2"
+        if array.dtype.kind != "f":
+            dtype = np.min_scalar_type(array.max()).newbyteorder("<").str
+        return cls(dtype, array.shape, array.astype(dtype).tobytes())
+
+    def decode_array(self) -> Array:
+        array = np.frombuffer(self.data, self.dtype).reshape(self.shape)
+        return array if array.dtype.kind == "f" else array.astype(np.int32)
+
+
+class _Content(msgspec.Struct, frozen=True, kw_only=True):
+    tokenizer_name: str
+    words: tuple[str, ...]
+    public_tokens: _StoredArray
+    pool: tuple[_StoredArray, _StoredArray, _StoredArray]
+    context_probe_count: int
+    spelling_probe_count: int
+    minimum_label_votes: int
+    weights: dict[str, _StoredArray] = {}
+    bridge: Bridge | None = None
+
+
+class _TaskFile(msgspec.Struct):
+    format_version: Literal[2]
+    content: bytes
+    digest: str  # of `content`
+
+
+class KeyboardTask(BaseTask):
+    """Create one with `build_task` or `read_task`."""
+
+    def __init__(self, encoded_content: bytes, tokenizer: Tokenizer) -> None:
+        content = self._content = msgspec.msgpack.decode(encoded_content, type=_Content)
+        if content.tokenizer_name != tokenizer.name:
+            raise OperatorError(
+                f"the task was built with the tokenizer {content.tokenizer_name!r}; "
+                f"this learner has {tokenizer.name!r}"
+            )
+        self._digest = hashlib.sha256(encoded_content).hexdigest()
+        self.tokenizer = tokenizer
+        self.words = content.words
+        self.class_count = len(content.words)
+        self.minimum_label_votes = content.minimum_label_votes
+        self.bridge = content.bridge
+        self.public_tokens = content.public_tokens.decode_array()
+        self.weights: State = {name: a.decode_array() for name, a in content.weights.items()}
+        pool = Pool(*(column.decode_array() for column in content.pool))
+        self.schedule = Schedule(
+            self.public_tokens, pool, self.class_count, content.context_probe_count
+        )
+        self.spelling = Spelling(self.class_count, content.spelling_probe_count)
+        spelling_count = self.spelling.probe_count
+        self.probe_count = content.context_probe_count + spelling_count
+        check_bridge_size(self.bridge, self.probe_count)
+        # The spelling probes are spread evenly, so that no slice of a vote has a whole word.
+        indices = np.arange(1, spelling_count + 1) * self.probe_count // max(spelling_count, 1) - 1
+        self.is_spelling_probe = np.zeros(self.probe_count, np.bool_)
+        self.is_spelling_probe[indices] = True
+
+    def compute_digest(self) -> str:
+        return self._digest
+
+    @functools.cached_property
+    def public_tables(self) -> list[NgramTable]:
+        """The tables of the orders 1 to `MAXIMUM_ORDER`."""
+        orders = range(1, MAXIMUM_ORDER + 1)
+        return [NgramTable.from_tokens(n, self.public_tokens, COUNT_DISCOUNT) for n in orders]
+
+    @functools.cached_property
+    def word_frequencies(self) -> Array:
+        words = self.public_tokens[self.public_tokens != START_CLASS]
+        counts = np.bincount(words, minlength=self.class_count) + 0.5
+        return np.asarray(counts / counts.sum(), np.float32)
+
+    def add_network(self, weights: State, bridge: Bridge | None = None) -> "KeyboardTask":
+        """Return a task that also carries the weights of a pretrained network."""
+        arrays = {name: _StoredArray.from_array(array) for name, array in weights.items()}
+        content = msgspec.structs.replace(self._content, weights=arrays, bridge=bridge)
+        return KeyboardTask(msgspec.msgpack.encode(content), self.tokenizer)
+
+    def write_file(self, path: Path) -> None:
+        document = _TaskFile(2, msgspec.msgpack.encode(self._content), self._digest)
+        replace_file(path, msgspec.msgpack.encode(document), mode=0o644)
+
+
+def read_task(path: str | Path, tokenizer: Tokenizer = WORD_TOKENIZER) -> KeyboardTask:
+    return parse_file(Path(path), lambda data: decode_task(data, tokenizer), MAXIMUM_TASK_BYTES)
+
+
+def decode_task(data: bytes, tokenizer: Tokenizer = WORD_TOKENIZER) -> KeyboardTask:
+    document = msgspec.msgpack.decode(data, type=_TaskFile)
+    if hashlib.sha256(document.content).hexdigest() != document.digest:
+        raise ValueError("it is damaged: its content does not match its digest")
+    return KeyboardTask(document.content, tokenizer)
+
+
+def build_task(
+    paths: Sequence[Path],
+    *,
+    class_count: int = DEFAULT_CLASS_COUNT,
+    probe_count: int = DEFAULT_PROBE_COUNT,
+    minimum_label_votes: int = DEFAULT_MINIMUM_LABEL_VOTES,
+    tokenizer: Tokenizer = WORD_TOKENIZER,
+    vocabulary: Sequence[str] | None = None,
+) -> KeyboardTask:
+    """Build a task from public text. Both counts are reduced to what the text supplies.
+
+    The classes are `MARKERS`, then `vocabulary`: by default the most frequent words.
+    """
+    text = encode_lines(read_lines(paths), tokenizer)
+    if len(text.words) == len(MARKERS):
+        raise OperatorError(f"no probe can be built from {', '.join(map(str, paths))}: no words")
+    if vocabulary is None:
+        vocabulary = _rank_words(text.words, text.tokens)[: class_count - len(MARKERS)]
+    words = (*MARKERS, *vocabulary)
+    classes = {word: index for index, word in enumerate(words)}
+    if len(classes) < len(words):
+        raise ValueError(f"vocabulary repeats a word, or has one of {MARKERS}")
+    token_classes = np.array([classes.get(word, UNKNOWN_CLASS) for word in text.words], np.int32)
+    tokens = token_classes[_sample_messages(remove_empty_messages(text.tokens))]
+    del text
+
+    spelling = Spelling(len(words), probe_count * SPELLING_PERCENT // 100)
+    context_probe_count = probe_count - spelling.probe_count
+    pool = create_pool(tokens, len(words), context_probe_count)
+    positions, orders, sizes = map(_StoredArray.from_array, pool)
+    content = _Content(
+        tokenizer_name=tokenizer.name,
+        words=words,
+        public_tokens=_StoredArray.from_array(tokens),
+        pool=(positions, orders, sizes),
+        context_probe_count=min(context_probe_count, count_useful_probes(pool)),
+        spelling_probe_count=spelling.probe_count,
+        minimum_label_votes=minimum_label_votes,
+    )
+    return KeyboardTask(msgspec.msgpack.encode(content), tokenizer)
+
+
+def _rank_words(words: Sequence[str], tokens: Array) -> list[str]:
+    """Sort by descending count; ties go to the first in code point order."""
+    # In batches, because `bincount` converts its input to int64.
+    batches = np.array_split(tokens, -(-len(tokens) // _BATCH_TOKEN_COUNT))
+    counts = sum(np.bincount(batch, minlength=len(words)) for batch in batches)
+    indices = np.array(sorted(range(len(MARKERS), len(words)), key=words.__getitem__))
+    return [words[i] for i in indices[np.argsort(-np.take(counts, indices), kind="stable")]]
+
+
+def _sample_messages(tokens: Array) -> Array:
+    """Return a random sample of the messages, of at most `MAXIMUM_PUBLIC_TOKEN_COUNT` tokens."""
+    lengths = np.diff(np.flatnonzero(tokens == START_CLASS), append=len(tokens))
+    fraction = MAXIMUM_PUBLIC_TOKEN_COUNT / len(tokens)
+    draws = np.random.default_rng(0).random(len(lengths))
+    is_kept = (draws < fraction) | (draws == draws.min())
+    return np.asarray(tokens[is_kept.repeat(lengths)][:MAXIMUM_PUBLIC_TOKEN_COUNT])

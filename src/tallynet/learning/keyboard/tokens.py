@@ -1,0 +1,112 @@
+"""Text as one array of tokens, in which `START_CLASS` precedes each message."""
+
+import array
+import re
+import unicodedata
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import regex
+
+from tallynet.learning.learner import Array
+from tallynet.learning.text import MARKERS, START_CLASS, UNKNOWN_CLASS
+
+ABSENT = -1  # in a context, the columns before the start of the message
+HELD_OUT_DIVISOR = 10
+MINIMUM_HELD_OUT_TEXT_COUNT = 1_000  # a part of fewer tokens cannot tell two models apart
+MAXIMUM_HELD_OUT_COUNT = 2_000
+
+_EMOJI_PART = r"\p{Extended_Pictographic}\p{Emoji_Modifier}\ufe0f\U000e0020-\U000e007f"
+# Soft hyphens, joiners and direction marks, except inside an emoji. U+200B separates words.
+_IGNORABLE_PATTERN = regex.compile(
+    rf"(?<![{_EMOJI_PART}])(?:(?!\u200b)\p{{Default_Ignorable_Code_Point}})+"
+)
+# The standard `re` module would split a word at a combining mark, such as a Devanagari vowel.
+_WORD_PATTERN = regex.compile(
+    r"[\p{L}\p{N}][\p{L}\p{M}\p{N}]*(?:'\p{L}[\p{L}\p{M}]*)*"
+    r"|(?![©®])(?=[\p{Extended_Pictographic}\p{Regional_Indicator}])\X"
+)
+_ASCII_WORD_PATTERN = re.compile(r"[a-z0-9]+(?:'[a-z]+)*")  # the same rule, three times as fast
+
+
+def normalize_text(text: str) -> str:
+    """Return `text` in lower case and NFKC form, with one spelling of each word."""
+    return (
+        unicodedata.normalize("NFKC", _IGNORABLE_PATTERN.sub("", text))
+        .lower()
+        .replace("i\N{COMBINING DOT ABOVE}", "i")  # the lower case of the Turkish İ
+        .replace("\N{RIGHT SINGLE QUOTATION MARK}", "'")
+        .replace("\N{MODIFIER LETTER APOSTROPHE}", "'")
+    )
+
+
+def split_words(line: str) -> list[str]:
+    """Return the normalized words and emoji of `line`, without punctuation."""
+    if line.isascii():
+        return _ASCII_WORD_PATTERN.findall(line.lower())
+    return _WORD_PATTERN.findall(normalize_text(line))
+
+
+class Tokenizer(NamedTuple):
+    """A task stores `name`, and refuses a tokenizer with another one."""
+
+    name: str
+    split_line: Callable[[str], list[str]]
+
+
+WORD_TOKENIZER = Tokenizer("words", split_words)
+
+
+class Text(NamedTuple):
+    words: Sequence[str]  # by token
+    tokens: Array
+
+
+def encode_lines(
+    lines: Iterable[str], tokenizer: Tokenizer, words: Sequence[str] = MARKERS
+) -> Text:
+    """Return one message per line. A word that is not in `words` gets the next free token."""
+    indices = defaultdict(None, zip(words, range(len(words)), strict=True))
+    indices.default_factory = indices.__len__
+    tokens = array.array("i")
+    for line in lines:
+        tokens.append(START_CLASS)
+        tokens.extend(map(indices.__getitem__, tokenizer.split_line(line)))
+    return Text(list(indices), np.frombuffer(tokens, np.intc))
+
+
+def remove_empty_messages(tokens: Array) -> Array:
+    is_word = tokens != START_CLASS
+    return np.asarray(tokens[is_word | np.roll(is_word, -1)])
+
+
+def mask_private_words(tokens: Array, class_count: int) -> Array:
+    """Replace each token that is outside the task's vocabulary with `UNKNOWN_CLASS`."""
+    return np.where(tokens < class_count, tokens, UNKNOWN_CLASS)
+
+
+def find_word_positions(tokens: Array) -> Array:
+    return np.flatnonzero(tokens != START_CLASS)
+
+
+def select_contexts(tokens: Array, positions: Array, length: int) -> Array:
+    """Return the `length` tokens before each position, back to the start of its message."""
+    contexts = np.full((len(positions), length), ABSENT, np.int32)
+    is_inside = np.ones(len(positions), np.bool_)
+    for distance in range(1, length + 1):
+        previous = tokens.take(positions - distance, mode="clip")
+        np.copyto(contexts[:, -distance], previous, where=is_inside)
+        is_inside &= previous != START_CLASS
+    return contexts
+
+
+def split_held_out(tokens: Array) -> tuple[Array, Array]:
+    """Return the messages to learn from, and the newest ones, on which models are compared."""
+    size = min(len(tokens) // HELD_OUT_DIVISOR, MAXIMUM_HELD_OUT_COUNT)
+    if len(tokens) < MINIMUM_HELD_OUT_TEXT_COUNT:
+        return tokens, tokens[:0]
+    training, held_out = np.split(tokens, [len(tokens) - size])
+    # The rest of a message that the split cuts is a new message.
+    return training, np.append(np.int32(START_CLASS), held_out)
