@@ -96,7 +96,7 @@ def test_own_model_and_tokenizer_predict_and_learn(tmp_path):
     keyboard = Keyboard(task, write_file(tmp_path, "empty.txt", ""), model)
     assert suggest_words(keyboard, "ab", 2) == ["c", "a"]
     run_rounds([keyboard, *create_keyboards(tmp_path, task, ["abd"] * 24)], 3)
-    assert suggest_words(keyboard, "ab", 2) == ["c", "d"]
+    assert suggest_words(keyboard, "ab", 2) == ["d", "c"]
 
 
 def test_token_ids_need_an_explicit_evidence_radius():
