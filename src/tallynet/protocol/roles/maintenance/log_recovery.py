@@ -80,11 +80,7 @@ class LogRecovery:
 
     def handle_reply(self, sender: int, reply: CellLogReply) -> None:
         is_requested = (reply.subject_height, reply.nonce) == (self._height, self._nonce)
-        if (
-            not is_requested
-            or sender not in self._cell.rule.members
-            or self._admissions is not None
-        ):
+        if not is_requested or self._admissions is not None:
             return
         self._responders.add(sender)
         self._highest_promise = max(self._highest_promise, reply.promised)

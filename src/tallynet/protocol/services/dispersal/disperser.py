@@ -141,7 +141,7 @@ class Disperser:
         self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
-        if sender not in self._cell.voters or len(upload.slices) != self._cell.slice_count:
+        if len(upload.slices) != self._cell.slice_count:
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
         if sender != self._index:
             # An admitted vote that no holder can count would cost the attempt.
@@ -155,8 +155,6 @@ class Disperser:
 
     def handle_delta_upload(self, sender: int, upload: DeltaUpload) -> None:
         route, height = (sender, self._index), self._epoch.height
-        if sender not in self._cell.voters:
-            raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
         if (vector := self._bases.decode_upload(route, upload)) is None:
             self._outbox.send_message(sender, UploadRequest(height))
             return
