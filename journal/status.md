@@ -47,5 +47,12 @@ now watches only after a missing reply, and the monitor runs only for 10 s after
 a lost local address goes unnoticed until the next heartbeat, as a new public address always did. The disk writes
 came with log lines, on the same few phones.
 
+`benchmarks/idle_phone.py`: 16 phones and 4 servers for 600 s, one run each on a shared machine; median (maximum).
+
+| | wake-ups | disk bytes | CPU ms | TCP payload bytes |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 1,280 (1,303) | 0 (110,592) | 715 (750) | 6,480 (7,155) |
+| now | 114 (118) | 0 (0) | 100 (110) | 3,480 (3,480) |
+
 A phone may also delete old labels (`retained_label_rounds`). The digest in each decision keeps promise 1 for
 whatever it fetches again. It is off by default because the servers can then be lost without losing labels.
