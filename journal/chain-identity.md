@@ -26,7 +26,7 @@ or are most of its cell's holders. That changes what clients get, and not its ro
 Wrong guesses:
 - I expected a conflict to end by itself with the next message. Seed 213 (27 peers, a quorum of 100%) kept half of the
   fleet `diverged` after the foreign disk was gone, because those peers never hear from each other. Conflicting peers are
-  now pinged again.
+  now pinged again. That missed outbound-only peers, which cannot be dialled (seed 3101869); their conflicts now expire.
 - Setting the tag on the message itself would have made each `ProgressReport` differ from the last one. It is set on a copy.
 
 A peer from before the fork can follow either side. A diverged peer therefore serves no history. The simulator's

@@ -85,6 +85,19 @@ def test_network_that_needs_every_vote_continues_after_the_conflict():
     assert len(run_round(simulation, range(12)).counted) == 12
 
 
+def test_conflict_with_a_phone_that_calls_no_more_ends():
+    members = [build_member(index, accepts_inbound=index < 4) for index in range(5)]
+    simulation = start_network(members, quorum_percent=100)
+    process = diverge_peer(simulation, 4)
+    simulation.scheduler.advance_time(30)
+    assert any(get_status(simulation, index).cause == "diverged" for index in range(4))
+
+    process.node.stop_process()
+    simulation.scheduler.advance_time(30)
+
+    assert [get_status(simulation, index).conflicting_peers for index in range(4)] == [[]] * 4
+
+
 def test_conflict_causes_no_endless_exchange():
     simulation = start_network(5)
     diverge_peer(simulation, 4)

@@ -39,6 +39,7 @@ class ChainConflicts:
         self._random = random
         self._history = history
         self._peers = NO_PEERS
+        self._recent_peers: set[int] = set()  # with a conflict since the last pings
         self._ping_time = self._clock.now
 
     @property
@@ -77,11 +78,21 @@ class ChainConflicts:
         if (peers := self.peers) and self._clock.check_deadline(self._ping_time):
             self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
             self._clock.schedule_check(self._ping_time)
-            self._ping_sample(peers)
+            # An outbound-only peer cannot be asked, so its conflict lasts only while it calls.
+            is_inbound = self._history.epoch.layout.placement.is_inbound
+            silent = (
+                peer for peer in peers if not (is_inbound[peer] or peer in self._recent_peers)
+            )
+            self._peers -= PeerSet.from_indices(silent)
+            self._recent_peers = set()
+            if self.peers != peers:
+                self._outbox.notify_progress()
+            self._ping_sample(self.peers)
 
     def _add_conflict(self, peer: int) -> None:
         self._outbox.count_mark(Mark.CHAIN_CONFLICT)
         self._detector.handle_connection_failure(peer)
+        self._recent_peers.add(peer)
         if peer not in self._peers:
             self._peers |= PeerSet.from_indices([peer])
             self._outbox.notify_progress()
