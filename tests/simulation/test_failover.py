@@ -254,11 +254,15 @@ def test_lost_fragments_of_a_partly_stored_vote_are_requested_after_half_of_the_
     simulation = start_network(12, Timing(ping_timeout_seconds=100, measurement_interval_seconds=0))
     epoch = simulation.chain.epoch
     _, _, *holders, voter = epoch.layout.cells[0].iterate_leaders(epoch.height)
-    cut = Cut(PeerSet.from_indices([voter]), PeerSet.from_indices(holders))
-    simulation.network.cuts.append(cut)
+
+    def lose_frame(process, destination, frame):
+        if process.index == voter and destination in holders:
+            frame.clear()
+
+    simulation.hooks.on_send.insert(0, lose_frame)
     submit_votes(simulation, [voter])
     simulation.scheduler.advance_time(1)
-    simulation.network.remove_cut(cut)
+    simulation.hooks.on_send.remove(lose_frame)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
     assert simulation.count_marks()[Mark.FRAGMENT_SENT_AGAIN] == len(holders)
 

@@ -7,6 +7,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.tallying import RestoreReply
 from tallynet.simulation.scenario import build_member
+from tallynet.simulation.transport import LIMITS
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -197,6 +198,7 @@ def test_missed_fragments_are_repaired_only_if_many_holders_were_away(absent_cou
     simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments
     cut = simulation.cut_off_peers(range(absent_count))
     height = run_round(simulation, range(absent_count, 24)).decision.height
+    simulation.scheduler.advance_time(LIMITS.unacknowledged_timeout_seconds)  # TCP gives up
     simulation.network.remove_cut(cut)
     simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
     wait_for_repair(simulation, 0)

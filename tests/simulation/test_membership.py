@@ -140,3 +140,16 @@ def test_devices_that_exit_while_they_join_never_cost_the_quorum(run_seconds, is
 
     assert len(simulation.registered) <= (14 if run_seconds == 1 else 20)
     assert len(run_round(simulation, range(2, 14)).counted) == 12
+
+
+def test_device_finds_the_network_through_a_contact_after_every_genesis_peer_is_gone():
+    simulation = start_network(1)
+    join_peers(simulation, 3)
+    simulation.request_removal(simulation.nodes[1].process, [0])
+    simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+    simulation.wait_for_catch_up([1, 2, 3], TIMEOUT_SECONDS)
+    simulation.stop_peers([0])
+
+    simulation.add_node(build_member(4, accepts_inbound=False))
+    start_peers(simulation, [4])
+    assert sorted(run_round(simulation, range(1, 5)).counted) == [1, 2, 3, 4]

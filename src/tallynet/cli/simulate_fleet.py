@@ -9,13 +9,12 @@ import click
 from tallynet.cli.fleet_votes import VOTE_KINDS
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT, Settings
+from tallynet.simulation.link import MOBILE_LINKS, LinkClass
 from tallynet.simulation.sizing.fleet import simulate_fleet
 from tallynet.simulation.sizing.model import (
-    MOBILE_LINKS,
     Action,
     FleetModel,
     Hints,
-    LinkClass,
     MassFault,
 )
 from tallynet.simulation.sizing.report import (

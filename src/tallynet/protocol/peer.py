@@ -8,7 +8,7 @@ within `Timing.demand_lease_seconds`, which renews the demand for what the peer 
 import contextlib
 import math
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from random import Random
 from typing import Any
 
@@ -72,6 +72,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
+from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
@@ -99,6 +100,7 @@ class Peer:
         timing: Timing = DEFAULT_TIMING,
         read_unix_time: Callable[[], float] | None = None,
         retained_label_count: int | None = None,
+        contacts: Sequence[int] = (),
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
         self._random = random = Random(seed)
@@ -139,6 +141,7 @@ class Peer:
         self._heartbeats = Heartbeats(environment, detector, random, history)
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
         self._chosen_hash: bytes | None = None  # of this height, while the proposal is missing
+        self._contacts = ContactSearch(environment, detector, history, contacts)
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
@@ -183,6 +186,17 @@ class Peer:
         self._clock.advance_time(now)
         self._detector.handle_connection_failure(peer)
 
+    def handle_activity(self, peer: int, now: float) -> None:
+        """A long frame from `peer` is arriving, which delays its other messages."""
+        self._clock.advance_time(now)
+        if not self._is_write_stalled and peer not in self.conflicting_peers:
+            self._detector.record_message(peer)
+
+    def handle_reconnection(self, peer: int, now: float) -> None:
+        """`peer` is reachable, but messages to it may have been lost."""
+        self.handle_connection_failure(peer, now)
+        self.handle_activity(peer, now)
+
     def handle_write_done(self, now: float) -> None:
         self._clock.advance_time(now)
         self._write_time = math.inf
@@ -204,6 +218,7 @@ class Peer:
         if self._attempt is not None:
             self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
         self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
+        self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()

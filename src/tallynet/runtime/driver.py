@@ -4,7 +4,6 @@ import asyncio
 import gc
 import secrets
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
@@ -13,40 +12,37 @@ from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.diagnosis import DIVERGENCE_REASON
+from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS, PeerDriver
 from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
-from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.runtime.contacts import ping_contacts
 from tallynet.runtime.database import StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
-from tallynet.runtime.tasks import start_background_task
 from tallynet.runtime.transport import Transport
 
 WRITE_RETRY_SECONDS = 1.0
 # The roles of an ended attempt are reference cycles of few objects that hold large arrays, so the
 # collector's thresholds, which count objects, let them pile up. The delay lets the labels go first.
 GARBAGE_COLLECTION_DELAY_SECONDS = 0.8
-_TIMER_RESOLUTION_SECONDS = 0.001  # libuv rounds a delay to whole milliseconds
 _MAX_TIMER_SECONDS = 3_600.0
 
 
-class Driver:
+class Driver(PeerDriver):
     """Owns the `Peer` of this process. After any exception from it, no effect is carried out."""
 
     def __init__(self, directory: PeerDirectory, storage: Storage) -> None:
         genesis, member = directory.genesis, directory.config.member
         self.directory = directory
         seed = secrets.randbits(128)
-        self.peer = Peer(
+        peer = Peer(
             genesis,
             member,
             storage,
@@ -54,7 +50,9 @@ class Driver:
             time.monotonic(),
             read_unix_time=time.time,
             retained_label_count=directory.config.retained_label_rounds,
+            contacts=[contact.index for contact in directory.contacts],
         )
+        super().__init__(peer)
         authenticator = Authenticator(
             genesis,
             member,
@@ -80,12 +78,9 @@ class Driver:
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
         self._storage = storage
-        self._contact_task: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
-        self._deadline = float("inf")
         self._timer: asyncio.TimerHandle | None = None
-        self._timer_deadline = float("inf")
         self._progress = asyncio.Event()
         self._registry: Registry | None = None  # the last one that the transport has applied
         self._exclusion: Exclusion | None = None
@@ -95,10 +90,6 @@ class Driver:
 
     async def start(self) -> None:
         await self.transport.start(self.directory.config.listen_port)
-        if contacts := self.directory.contacts:
-            self._contact_task = start_background_task(
-                ping_contacts(self.peer, self.transport, contacts)
-            )
         self.schedule_flush()
 
     def stop(self, error: BaseException | None = None) -> None:
@@ -106,9 +97,8 @@ class Driver:
             return
         self.stopped.set_result(error)
         self.transport.close()
-        for pending in (self._timer, self._contact_task):
-            if pending is not None:
-                pending.cancel()
+        if self._timer is not None:
+            self._timer.cancel()
 
     def schedule_flush(self) -> None:
         """Collect the effects once, after all events of this iteration of the loop."""
@@ -132,7 +122,7 @@ class Driver:
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
         try:
-            async with asyncio.timeout(timeout_seconds + _TIMER_RESOLUTION_SECONDS):
+            async with asyncio.timeout(timeout_seconds + TIMER_RESOLUTION_SECONDS):
                 await self._progress.wait()
         except TimeoutError:
             pass
@@ -158,12 +148,10 @@ class Driver:
         self._report_event(partial(self.peer.handle_connection_failure, peer))
 
     def _report_activity(self, peer: int) -> None:
-        """A `Pong` below every height shows that `peer` is reachable, and nothing else."""
-        self._report_event(partial(self.peer.handle_message, peer, Pong(0)))
+        self._report_event(partial(self.peer.handle_activity, peer))
 
     def _report_reconnection(self, peer: int) -> None:
-        self._report_failure(peer)  # makes `Peer` retransmit
-        self._report_activity(peer)
+        self._report_event(partial(self.peer.handle_reconnection, peer))
 
     def _report_event(self, handle_event: Callable[[float], None]) -> None:
         self.schedule_flush()
@@ -177,31 +165,24 @@ class Driver:
         if self.stopped.done():
             return
         try:
-            self._apply_effects()
+            self._apply_effects(effects := self.peer.collect_effects())
+            self._apply_exclusions()
+            if effects.has_progress:
+                self._handle_state_change()
         except Exception as error:
             self.stop(error)
 
-    def _apply_effects(self) -> None:
-        effects = self.peer.collect_effects()
-        if effects.write_batch is not None:
-            self._start_write(effects.write_batch)
-        messages_by_peer: defaultdict[int, list[Message]] = defaultdict(list)
-        for peer, message in effects.messages:
-            messages_by_peer[peer].append(message)
-        for peer, messages in messages_by_peer.items():
-            is_heartbeat = len(messages) == 1 and type(messages[0]) is Heartbeat
-            for frame in encode_frames(messages):
-                self.transport.send_frame(peer, frame, is_heartbeat)
-        for peer in effects.connections:
-            self.transport.connect_peer(peer)
-        self._apply_exclusions()
-        self._deadline = effects.deadline
-        if self._deadline < self._timer_deadline:  # a timer that is too early restarts itself
-            self._start_timer()
-        if effects.has_progress:
-            self._progress.set()
-            self._progress.clear()
-            self._handle_state_change()
+    def _send_messages(self, peer: int, messages: list[Message]) -> None:
+        is_heartbeat = len(messages) == 1 and type(messages[0]) is Heartbeat
+        for frame in encode_frames(messages):
+            self.transport.send_frame(peer, frame, is_heartbeat)
+
+    def _connect_peer(self, peer: int) -> None:
+        self.transport.connect_peer(peer)
+
+    def _report_progress(self) -> None:
+        self._progress.set()
+        self._progress.clear()
 
     def _apply_exclusions(self) -> None:
         transport, member = self.transport, self.directory.config.member
@@ -222,20 +203,17 @@ class Driver:
         # The other process may be gone by then. This one lacks its promises, so it must restart.
         self._loop.call_later(transport.limits.excluded_dial_delay_seconds, self.stop)
 
-    def _start_timer(self) -> None:
+    def _read_time(self) -> float:
+        return time.monotonic()
+
+    def _start_timer(self, delay: float) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        self._timer_deadline = self._deadline
-        delay = min(self._deadline - time.monotonic(), _MAX_TIMER_SECONDS)
-        delay = delay + _TIMER_RESOLUTION_SECONDS if delay > 0 else 0
-        self._timer = self._loop.call_later(delay, self._handle_timer)
+        self._timer = self._loop.call_later(min(delay, _MAX_TIMER_SECONDS), self._handle_timer)
 
     def _handle_timer(self) -> None:
-        if time.monotonic() < self._deadline:
-            self._start_timer()
-            return
-        self._timer, self._timer_deadline = None, float("inf")
-        self._report_event(self.peer.handle_timeout)
+        if self._check_timer():
+            self._report_event(self.peer.handle_timeout)
 
     def _start_write(self, batch: WriteBatch) -> None:
         if not self.stopped.done():

@@ -6,13 +6,14 @@ from functools import partial
 
 import numpy as np
 
+from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
-from tallynet.simulation.node import TIMER_RESOLUTION_SECONDS, Node, Process
+from tallynet.simulation.node import Node, Process
 from tallynet.simulation.promises import PromiseChecker
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY
 

@@ -42,7 +42,7 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     environment = Environment(simulation.scenario, simulation.scheduler, simulation.random, hooks)
     fork = Node(environment, node.member)
     fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, simulation.random.getrandbits(60))
-    simulation.network.attach_substitute(fork)
+    simulation.network.attach_hooks(hooks)
     fork.start_process()
     assert fork.process is not None
     _submit_vote(simulation, fork.process)

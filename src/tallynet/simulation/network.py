@@ -1,29 +1,33 @@
-"""Links between the nodes: latency, connections, partitions and faulty delivery."""
+"""Connects the processes through their transports, and adds partitions and faulty delivery.
 
-from collections import Counter, defaultdict
-from collections.abc import Mapping
+TCP alone never loses, repeats or reorders a frame. The protocol must tolerate all three, which
+connections that fail and are replaced can cause, so `LinkFaults` injects them directly.
+"""
+
+from collections import Counter
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.frames import decode_messages, encode_messages, split_frames
+from tallynet.protocol.messages.frames import decode_messages, encode_frames
 from tallynet.protocol.messages.relay import RelayChunk
-from tallynet.simulation.node import Environment, Hooks, Node, Process
+from tallynet.simulation.frames import Frame
+from tallynet.simulation.link import Link
+from tallynet.simulation.node import FRAME_SECONDS, Environment, Hooks, Node, Process
 from tallynet.simulation.scenario import LinkFaults
-
-_CONNECT_TIMEOUT_SECONDS = 5.0
+from tallynet.simulation.transport import Transport
 
 
 @dataclass(eq=False)
 class Cut:
-    """Blocks the frames from `sources` to `destinations` and, unless `is_one_way`, back."""
+    """Drops the packets from `sources` to `destinations` and, unless `is_one_way`, back."""
 
     sources: PeerSet
     destinations: PeerSet
     is_one_way: bool = False
-    # Whether blocked frames arrive once the cut is removed, as TCP's retransmissions do.
+    # If set, no connection fails, and the frames arrive once the cut is removed, however late.
     is_buffering: bool = False
-    frames: list[tuple[int, int, list[Message]]] = field(default_factory=list)
+    frames: list[tuple[int, int, Frame]] = field(default_factory=list)
 
     def is_blocking(self, source: int, destination: int) -> bool:
         if source in self.sources and destination in self.destinations:
@@ -32,116 +36,116 @@ class Cut:
 
 
 class Network:
-    def __init__(self, environment: Environment, nodes: Mapping[int, Node]) -> None:
+    def __init__(self, environment: Environment, is_counting_types: bool = False) -> None:
+        self.scheduler = environment.scheduler
+        self.random = environment.random
+        self.delivery_rate = (1 - environment.scenario.packet_loss_rate) ** 2  # of two links
+        self.is_counting_types = is_counting_types
+        self.transports: dict[int, Transport] = {}
         self.link_faults = LinkFaults()
         self.cuts: list[Cut] = []
         self.lost_types: set[type] = set()  # every message of these types is lost
         self.message_counts: Counter[int] = Counter()  # by sender
-        self._nodes = nodes
         self._scenario = environment.scenario
-        self._scheduler = environment.scheduler
-        self._random = environment.random
-        self._connections: defaultdict[int, set[int]] = defaultdict(set)
-        self._arrival_times: dict[tuple[int, int], float] = {}
-        self._substitutes: dict[int, Node] = {}
-        self._listen_to(environment.hooks)
-        environment.hooks.on_start.append(self._stop_substitute)
+        self._hooks = environment.hooks
+        self.attach_hooks(environment.hooks)
 
-    def attach_substitute(self, node: Node) -> None:
-        """Let `node`, which has its own hooks, use a stopped peer's links until that starts."""
-        self._stop_substitute(node)
-        self._substitutes[node.index] = node
-        self._listen_to(node.environment.hooks)
+    def add_node(self, node: Node) -> None:
+        links = self._scenario.links
+        link = Link(links[node.index % len(links)])
+        self.transports[node.index] = Transport(self, node.index, link, node.member.accepts_inbound)
+
+    def attach_hooks(self, hooks: Hooks) -> None:
+        """Connect the processes that report to `hooks`. One that starts ends any with its index."""
+        hooks.on_start.insert(0, self._start_transport)
+        hooks.on_stop.append(lambda process: self.transports[process.index].stop())
+        hooks.on_send.append(self._send_messages)
+        hooks.on_connect.append(self._connect_peer)
 
     def remove_cut(self, cut: Cut) -> None:
         if cut in self.cuts:
             self.cuts.remove(cut)
             frames, cut.frames = cut.frames, []
             for frame in frames:
-                self._transmit_frame(*frame)
+                self.scheduler.call_later(0, self._deliver_unless_cut, *frame)
 
-    def fail_connection(self, source: int, destination: int, delay: float = 0.0) -> None:
-        """Close the connection. Each side may be told of it, or find out by its own timeouts."""
-        sides = [(source, destination)]
-        if destination in self._connections[source]:
-            sides.append((destination, source))
-        for local, remote in sides:
-            self._connections[local].discard(remote)
-            process = self._get_process(local)
-            if process and self._random.random() < self._scenario.failure_report_probability:
-                report_delay = delay + self._draw_latency()
-                self._scheduler.call_later(report_delay, process.report_failure, remote)
+    def fail_connection(self, source: int, destination: int) -> None:
+        """Reset the connection, or tell `source` that it cannot open one."""
+        self.scheduler.call_later(0, self.transports[source].reset_connection, destination)
 
-    def _listen_to(self, hooks: Hooks) -> None:
-        hooks.on_send.append(self._send_frame)
-        hooks.on_connect.append(self._open_connection)
-        hooks.on_stop.append(self._reset_connections)
+    # For the transports
 
-    def _stop_substitute(self, successor: Node | Process) -> None:
-        if (node := self._substitutes.pop(successor.index, None)) is not None:
-            node.stop_process()
+    def is_cut(self, source: int, destination: int) -> bool:
+        return any(
+            cut.is_blocking(source, destination) for cut in self.cuts if not cut.is_buffering
+        )
 
-    def _get_process(self, peer: int) -> Process | None:
-        return self._substitutes.get(peer, self._nodes[peer]).process
+    def compute_arrival_time(self, frame: Frame, link_time: float, previous_time: float) -> float:
+        """`previous_time` is the arrival of the frame before it on its connection."""
+        # The microsecond keeps the frames of a connection in order, despite rounding.
+        time = max(link_time + self._draw_latency(), previous_time + 1e-6)
+        return time + self._scenario.chunk_seconds * (type(frame.messages[0]) is RelayChunk)
+
+    def deliver_frame(self, source: int, destination: int, frame: Frame) -> None:
+        faults, random = self.link_faults, self.random
+        if faults.duplication_probability and random.random() < faults.duplication_probability:
+            self._deliver_later(self._draw_latency(), source, destination, frame)
+        if faults.delay_probability and random.random() < faults.delay_probability:
+            self._deliver_later(
+                random.random() * faults.max_delay_seconds, source, destination, frame
+            )
+        elif faults.is_reordering:
+            self._deliver_later(self._draw_latency(), source, destination, frame)
+        else:
+            self._deliver_unless_cut(source, destination, frame)
+
+    def report_failure(self, process: Process, remote: int) -> None:
+        """A process that is not told finds out by its own timeouts."""
+        probability = self._scenario.failure_report_probability
+        if probability == 1 or self.random.random() < probability:
+            process.report_failure(remote)
 
     def _draw_latency(self) -> float:
-        return (0.2 + 0.8 * self._random.random()) * self._scenario.max_latency_seconds
+        seconds = self._scenario.max_latency_seconds
+        return seconds and (0.2 + 0.8 * self.random.random()) * seconds
 
-    def _reset_connections(self, process: Process) -> None:
-        for remote in sorted(self._connections[process.index]):
-            self.fail_connection(process.index, remote)
+    def _start_transport(self, process: Process) -> None:
+        transport = self.transports[process.index]
+        if transport.process is not None:
+            transport.process.node.stop_process()
+        transport.start(process)
 
-    def _open_connection(self, process: Process, destination: int) -> None:
-        if destination != process.index and destination not in self._connections[process.index]:
-            self._send_frame(process, destination, [])
+    def _connect_peer(self, process: Process, destination: int) -> None:
+        if destination != process.index:
+            self.transports[process.index].connect_peer(destination, process.charge_cpu(0))
 
-    def _send_frame(self, process: Process, destination: int, messages: list[Message]) -> None:
-        source, faults, random = process.index, self.link_faults, self._random
-        self.message_counts[source] += len(messages)
-        if destination not in self._connections[source]:
-            member = process.peer.registry.members.get(destination)
-            if member is None or not member.accepts_inbound:
-                self.fail_connection(source, destination)
-                return
-        if faults.loss_probability and random.random() < faults.loss_probability:
+    def _send_messages(self, process: Process, destination: int, messages: list[Message]) -> None:
+        self.message_counts[process.index] += len(messages)
+        loss_probability = self.link_faults.loss_probability
+        if loss_probability and self.random.random() < loss_probability:
             return
         if self.lost_types:
             messages = [message for message in messages if type(message) not in self.lost_types]
-        if self._scenario.is_encoded:
-            messages = decode_messages(encode_messages(messages))
-        frames = split_frames(messages) if self._scenario.chunk_seconds and messages else [messages]
-        for frame in frames:
-            self._transmit_frame(source, destination, frame)
-            if faults.duplication_probability and random.random() < faults.duplication_probability:
-                self._transmit_frame(source, destination, frame)
+        encodings = encode_frames(messages)
+        is_shared = len(encodings) == 1 and not self._scenario.is_encoded
+        for data in encodings:
+            content = messages if is_shared else decode_messages(data)
+            frame = Frame(content, data, process.charge_cpu(FRAME_SECONDS), process.cause)
+            self.transports[process.index].send_frame(destination, frame)
 
-    def _transmit_frame(self, source: int, destination: int, messages: list[Message]) -> None:
-        delay, faults = self._draw_latency(), self.link_faults
-        if faults.delay_probability and self._random.random() < faults.delay_probability:
-            delay += self._random.random() * faults.max_delay_seconds
-        elif not faults.is_reordering:
-            now, link = self._scheduler.now, (source, destination)
-            delay = max(delay, self._arrival_times.get(link, 0.0) - now + 1e-6)
-            if messages and type(messages[0]) is RelayChunk:
-                delay += self._scenario.chunk_seconds
-            self._arrival_times[link] = now + delay
-        self._scheduler.call_later(delay, self._deliver_frame, source, destination, messages)
+    def _deliver_later(self, delay: float, source: int, destination: int, frame: Frame) -> None:
+        self.scheduler.call_later(delay, self._deliver_unless_cut, source, destination, frame)
 
-    def _deliver_frame(self, source: int, destination: int, messages: list[Message]) -> None:
+    def _deliver_unless_cut(self, source: int, destination: int, frame: Frame) -> None:
         for cut in self.cuts:
-            if cut.is_blocking(source, destination):
-                if cut.is_buffering:
-                    cut.frames.append((source, destination, messages))
-                else:
-                    delay = self._random.random() * _CONNECT_TIMEOUT_SECONDS
-                    self.fail_connection(source, destination, delay)
+            if cut.is_buffering and cut.is_blocking(source, destination):
+                cut.frames.append((source, destination, frame))
                 return
-        process = self._get_process(destination)
-        if process is None or source in process.peer.registry.removed:
+        if (process := self.transports[destination].process) is None:
+            return
+        if source in process.peer.registry.removed:
             self.fail_connection(source, destination)
             return
-        if self._get_process(source) is not None:
-            self._connections[source].add(destination)
-            self._connections[destination].add(source)
-        if messages:
-            process.receive_frame(source, messages)
+        for listener in self._hooks.on_frame:
+            listener(process, source, frame)
+        process.receive_frame(source, frame.messages)

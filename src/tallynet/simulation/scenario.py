@@ -10,6 +10,7 @@ from msgspec import structs
 
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
+from tallynet.simulation.link import UNLIMITED_LINK, LinkClass
 
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
@@ -91,11 +92,14 @@ class Scenario:
     seed: int
     genesis: Genesis
     timing: Timing = field(default_factory=Timing)
-    max_latency_seconds: float = 0.05
+    links: tuple[LinkClass, ...] = (UNLIMITED_LINK,)  # peer i has link i modulo their number
+    packet_loss_rate: float = 0.0  # of each link; TCP repeats the packets
+    max_latency_seconds: float = 0.05  # each frame takes 20% to 100% of it, beyond its links' time
     # How long each chunk of a proposal blocks its connection, as labels do on a thin link.
     chunk_seconds: float = 0.0
+    min_sync_seconds: float = 0.0
     max_sync_seconds: float = 0.01
-    max_flush_delay_seconds: float = 0.0  # a driver handles the events of this time as one step
+    cpu_scale: float = 0.0  # multiplies every CPU time; events queue while a process is busy
     max_clock_drift: float = 0.0
     is_encoded: bool = True  # whether messages pass through the wire format
     failure_report_probability: float = 1.0  # that an undeliverable frame is reported to its sender
@@ -144,7 +148,7 @@ def generate_scenario(seed: int) -> Scenario:
         genesis=build_genesis(settings, _generate_members(random, peer_count)),
         max_latency_seconds=random.choice([0.001, 0.02, 0.1, 0.3]),
         max_sync_seconds=random.choice([0.001, 0.02, 0.2]),
-        max_flush_delay_seconds=random.choice([0, 0, 0.02]),
+        cpu_scale=random.choice([0, 1, 30]),
         is_encoded=random.random() < 0.5,
         round_count=random.randint(2, 6 if peer_count <= 30 else 3),
     )

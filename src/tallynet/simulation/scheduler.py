@@ -36,12 +36,8 @@ class Clock:
 
     def __init__(self, scheduler: Scheduler, start_time: float, rate: float) -> None:
         self._scheduler = scheduler
-        self._rate = rate
+        self.rate = rate
         self.offset = start_time - rate * scheduler.now
 
     def read_time(self) -> float:
-        return self.offset + self._rate * self._scheduler.now
-
-    def compute_delay(self, local_time: float) -> float:
-        """Return the virtual seconds until this clock shows `local_time`."""
-        return max(0.0, (local_time - self.read_time()) / self._rate)
+        return self.offset + self.rate * self._scheduler.now

@@ -41,7 +41,7 @@ class Simulation:
         self.invariants = InvariantChecker(self.hooks, self.chain, self.ledger)
         settings = scenario.genesis.settings
         self.promises = PromiseChecker(settings, self.chain, self.ledger, self.invariants)
-        self.network = Network(self._environment, self.nodes)
+        self.network = Network(self._environment)
         self.hooks.on_progress.append(lambda process: self.clients[process.index].schedule_poll())
         self.hooks.on_stop.append(self._handle_stop)
         for member in scenario.genesis.members:
@@ -59,10 +59,13 @@ class Simulation:
         return sign_change(change, OPERATOR_PRIVATE_KEY, self.scenario.genesis.compute_digest())
 
     def add_node(self, member: Member) -> Node:
-        """A device that is not in the genesis gets a certificate."""
+        """A device that is not in the genesis gets a certificate, and those of earlier ones."""
+        contacts = []
         if member.index not in self.chain.get_epoch(BOOTSTRAP_HEIGHT).registry.members:
             member = self.sign_change(member)
-        node = self.nodes[member.index] = Node(self._environment, member)
+            contacts = [node.member for node in self.nodes.values() if node.member.signature]
+        node = self.nodes[member.index] = Node(self._environment, member, contacts)
+        self.network.add_node(node)
         self.clients[member.index] = Client(node, self.chain, self.promises)
         return node
 

@@ -17,7 +17,8 @@ def attach_trace(simulation: Simulation, write_line: Callable[[str], None]) -> N
             write_event(f"{process.index} -> {destination} {message}")
 
     def write_received(process: Process, sender: int, frame: list[Message]) -> None:
-        write_event(f"{process.index} <- {sender} {' '.join(type(m).__name__ for m in frame)}")
+        names = (type(message).__name__ for message in frame)
+        write_event(f"{process.index} <- {sender} {' '.join(names)}")
 
     def write_synced(process: Process, batch: WriteBatch) -> None:
         rows = " ".join(f"{key.table.name}/{key.number}" for key in batch.rows)
@@ -30,4 +31,5 @@ def attach_trace(simulation: Simulation, write_line: Callable[[str], None]) -> N
     hooks.on_stop.append(lambda process: write_event(f"{process.index} stops"))
     hooks.on_send.insert(0, write_sent)  # before a check can end the run
     hooks.on_receive.append(write_received)
+    hooks.on_failure.append(lambda process, peer: write_event(f"{process.index} loses {peer}"))
     hooks.on_sync.append(write_synced)

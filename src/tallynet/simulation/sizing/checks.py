@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from tallynet.simulation.sizing.device import ClientRound
+from tallynet.simulation.sizing.client import ClientRound
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.vector import ABSTAIN, Vector
 

@@ -1,16 +1,9 @@
-"""The CPU model: protocol code is timed as it runs, and the runtime has constant costs."""
+"""Times the protocol's code as it runs, although peers share the results of some calls."""
 
 import time
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from typing import Any, ParamSpec, TypeVar
-
-# The runtime's work, which the simulation does not run. See journal/scale.md.
-WAKE_UP_SECONDS = 40e-6
-FRAME_SECONDS = 25e-6  # for the sender, and again for the receiver
-COMMIT_SECONDS = 400e-6
-HANDSHAKE_SECONDS = 750e-6  # for each side
-HTTP_REQUEST_SECONDS = 1e-3
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -34,6 +27,11 @@ class CpuMeter:
 
     def read_time(self) -> float:
         return time.thread_time() + self._skipped_seconds
+
+    def read_peer_time(self, peer: int) -> float:
+        """Charge the following calls to `peer`."""
+        self.peer = peer
+        return self.read_time()
 
     def clear_round_caches(self) -> None:
         for cache in self._round_caches:

@@ -5,21 +5,22 @@ from collections import Counter
 from collections.abc import Sequence
 from math import inf
 
-from tallynet.simulation.scheduler import Scheduler
-from tallynet.simulation.sizing.device import Device
+from tallynet.simulation.network import Network
+from tallynet.simulation.node import Node
 from tallynet.simulation.sizing.schedule import Fault
 
 
 class Injector:
-    def __init__(self, scheduler: Scheduler, devices: Sequence[Device]) -> None:
+    def __init__(self, network: Network, nodes: Sequence[Node]) -> None:
         self.affected: set[int] = set()  # stopped, or on a side with at most half of the peers
         self.lost: set[int] = set()  # stopped for good
         # Of this round: the peers that were affected at any time, and those that were cut off.
         self.disturbed: set[int] = set()
         self.isolated: set[int] = set()
         self.last_recovery_time = -inf
-        self._scheduler = scheduler
-        self._devices = devices
+        self._scheduler = network.scheduler
+        self._transports = network.transports
+        self._nodes = nodes
         self._pending: list[Fault] = []
         self._stop_counts: Counter[int] = Counter()
         self._partition_bits = (1 << number for number in itertools.count())
@@ -39,12 +40,13 @@ class Injector:
 
     def _apply_fault(self, fault: Fault) -> None:
         bit = next(self._partition_bits)
-        for device in (self._devices[peer] for peer in fault.peers):
+        for peer in fault.peers:
             if fault.action == "partition":
-                device.transport.partitions |= bit
+                self._transports[peer].partitions |= bit
             else:
-                self._stop_counts[device.index] += 1
-                device.stop_process(is_silent=fault.action == "vanish")
+                self._stop_counts[peer] += 1
+                self._transports[peer].is_silent = fault.action == "vanish"
+                self._nodes[peer].stop_process()
         if fault.duration_seconds < inf:
             self._scheduler.call_later(fault.duration_seconds, self._undo_fault, fault, bit)
         else:
@@ -53,17 +55,17 @@ class Injector:
 
     def _undo_fault(self, fault: Fault, bit: int) -> None:
         self.last_recovery_time = self._scheduler.now
-        for device in (self._devices[peer] for peer in fault.peers):
+        for peer in fault.peers:
             if fault.action == "partition":
-                device.transport.partitions &= ~bit
+                self._transports[peer].partitions &= ~bit
             else:
-                self._stop_counts[device.index] -= 1
-                if not self._stop_counts[device.index]:
-                    device.start_process()
+                self._stop_counts[peer] -= 1
+                if not self._stop_counts[peer]:
+                    self._nodes[peer].start_process()
         self._update_affected()
 
     def _update_affected(self) -> None:
-        sides = [device.transport.partitions for device in self._devices]
+        sides = [transport.partitions for transport in self._transports.values()]
         sizes = Counter(sides)
         isolated = {peer for peer, side in enumerate(sides) if 2 * sizes[side] <= len(sides)}
         self.affected = isolated | set(+self._stop_counts)

@@ -1,34 +1,38 @@
 """Finds the phases of a round in the messages that the peers send."""
 
-from collections.abc import Iterable
-
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellClosed
 from tallynet.protocol.messages.relay import RelayRequest
-from tallynet.protocol.peer import Peer
+from tallynet.simulation.node import Hooks, Process
+from tallynet.simulation.scheduler import Scheduler
 
 
 class Milestones:
     """Holds the first time of each event, by height."""
 
-    def __init__(self) -> None:
+    def __init__(self, scheduler: Scheduler, hooks: Hooks) -> None:
+        self._scheduler = scheduler
         self._close_times: dict[tuple[int, int | None], float] = {}  # by height and cell
         self._proposal_times: dict[int, float] = {}
         self._final_times: dict[int, float] = {}  # by round
         self._closing_peers: set[tuple[int, int]] = set()
+        hooks.on_send.append(self._observe_messages)
+        hooks.on_progress.append(
+            lambda process: self._final_times.setdefault(
+                process.peer.last_final_round, scheduler.now
+            )
+        )
 
-    def observe_step(
-        self, index: int, peer: Peer, messages: Iterable[tuple[int, Message]], now: float
-    ) -> None:
-        for _, message in messages:
+    def _observe_messages(self, process: Process, _: int, messages: list[Message]) -> None:
+        for message in messages:
             if type(message) is CellClosed:
-                if (message.height, index) not in self._closing_peers:
-                    self._closing_peers.add((message.height, index))
-                    self._close_times.setdefault((message.height, peer.get_status().cell), now)
+                if (message.height, process.index) not in self._closing_peers:
+                    self._closing_peers.add((message.height, process.index))
+                    key = message.height, process.peer.get_status().cell
+                    self._close_times.setdefault(key, self._scheduler.now)
             elif type(message) is RelayRequest and type(message.request) is Accept:
-                self._proposal_times.setdefault(message.height, now)
-        self._final_times.setdefault(peer.last_final_round, now)
+                self._proposal_times.setdefault(message.height, self._scheduler.now)
 
     def get_times(self, round_number: int, height: int | None) -> dict[str, float]:
         """Return the events of the attempt at `height`. A fleet of one peer sends no message."""

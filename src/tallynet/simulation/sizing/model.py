@@ -5,26 +5,12 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from tallynet.protocol.genesis import Settings
+from tallynet.simulation.link import MOBILE_LINKS, LinkClass
 from tallynet.tally.vector import Vector
 
 # Returns the vote for (round number, index in the vote pool).
 VoteGenerator = Callable[[int, int], Vector]
 
-
-class LinkClass(NamedTuple):
-    """An access link. A packet is delayed by the sender's and the receiver's `delay_ms`."""
-
-    weight: float  # the share of the peers, relative to the other classes
-    uplink_kbps: int
-    downlink_kbps: int
-    delay_ms: float
-
-
-MOBILE_LINKS = (
-    LinkClass(20, 256, 1_000, 75),
-    LinkClass(50, 1_000, 5_000, 30),
-    LinkClass(30, 5_000, 20_000, 10),
-)
 
 # `kill` ends the process and resets its connections; `vanish` does so without a reset. Both restart
 # it afterwards. `partition` drops every packet between the affected peers and all others.

@@ -8,9 +8,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tallynet.protocol.interface import RoundRecord
-from tallynet.simulation.sizing.device import ClientRound, Device
+from tallynet.simulation.frames import TypeTraffic
+from tallynet.simulation.sizing.client import ClientRound
 from tallynet.simulation.sizing.trace import Step, list_causes
-from tallynet.simulation.sizing.traffic import TypeTraffic
+from tallynet.simulation.transport import Transport
 
 FIRST_STEADY_ROUND = 3
 _WORST_TYPE_COUNT = 6
@@ -73,9 +74,11 @@ class RoundReport:
 def build_report(
     record: RoundRecord,
     observation: Observation,
-    devices: Sequence[Device],
+    transports: Mapping[int, Transport],
+    cpu_seconds: Sequence[float],
     milestones: Mapping[str, float],
 ) -> RoundReport:
+    """`transports` and `cpu_seconds` are those of the peers that are neither asleep nor lost."""
     clients = observation.clients
     ends = {
         peer: client.labels_time
@@ -94,16 +97,16 @@ def build_report(
     ]
     missed = clients.keys() - record.participants
     traffic: defaultdict[str, TypeTraffic] = defaultdict(TypeTraffic)
-    for device in devices:
-        for name, item in device.transport.traffic.items():
+    for transport in transports.values():
+        for name, item in transport.traffic.items():
             traffic[name].add_traffic(item)
-    links = [device.transport.link for device in devices]
-    sender = max(devices, key=lambda device: device.transport.link.sent_bytes)
-    receiver = max(devices, key=lambda device: device.transport.link.received_bytes)
+    links = [transport.link for transport in transports.values()]
+    sender = max(transports, key=lambda peer: transports[peer].link.sent_bytes)
+    receiver = max(transports, key=lambda peer: transports[peer].link.received_bytes)
     last_step = clients[timed_peers[len(timed_peers) * 99 // 100]].labels_step
     return RoundReport(
         record.round,
-        record.registered_count - len(devices),
+        record.registered_count - len(transports),
         len(record.participants),
         [attempt.reason for attempt in record.aborted_attempts],
         sorted(missed - observation.disturbed),
@@ -114,11 +117,11 @@ def build_report(
         Distribution.from_values([link.sent_bytes for link in links]),
         Distribution.from_values([link.received_bytes for link in links]),
         Distribution.from_values([link.sent_packets for link in links]),
-        Distribution.from_values([device.transport.peak_connection_count for device in devices]),
-        Distribution.from_values([device.cpu_seconds for device in devices]),
+        Distribution.from_values([item.peak_connection_count for item in transports.values()]),
+        Distribution.from_values(cpu_seconds),
         {name: replace(item, last_time=item.last_time - origin) for name, item in traffic.items()},
-        (sender.index, sender.transport.traffic),
-        (receiver.index, receiver.transport.traffic),
+        (sender, transports[sender].traffic),
+        (receiver, transports[receiver].traffic),
         [step._replace(time=step.time - origin) for step in list_causes(last_step, origin)],
     )
 

@@ -8,8 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from tallynet.protocol.genesis import Member
+from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import build_member
-from tallynet.simulation.sizing.model import Action, FleetModel, LinkClass
+from tallynet.simulation.sizing.model import Action, FleetModel
 
 # With these, about 3% of the lognormal submit times are cut to the end of the voting.
 MEDIAN_SUBMIT_FRACTION = 0.32

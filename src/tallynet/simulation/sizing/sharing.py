@@ -3,7 +3,6 @@
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
-from unittest import mock
 
 from tallynet.protocol.chain import history, labels, vote_slices
 from tallynet.protocol.genesis import Genesis
@@ -66,5 +65,6 @@ def share_results(meter: CpuMeter) -> Iterator[None]:
                 function = getattr(function, "__wrapped__", function)  # without its `lru_cache`
                 shared = meter.memoize(function, build_key, is_cached_by_peer)
                 for owner in owners:
-                    stack.enter_context(mock.patch.object(owner, name, shared))
+                    stack.callback(setattr, owner, name, vars(owner)[name])
+                    setattr(owner, name, shared)
         yield

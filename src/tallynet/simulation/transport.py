@@ -2,15 +2,12 @@
 
 import heapq
 from collections import defaultdict
-from random import Random
-from typing import Protocol
+from typing import TYPE_CHECKING
 
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.path_monitor import RECENT_ACKNOWLEDGEMENT_SECONDS, STALLED_TIMEOUT_COUNT
-from tallynet.simulation.scheduler import Scheduler
-from tallynet.simulation.sizing.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
-from tallynet.simulation.sizing.traffic import (
+from tallynet.simulation.frames import (
     HANDSHAKE,
     RETRANSMISSION,
     Frame,
@@ -18,6 +15,11 @@ from tallynet.simulation.sizing.traffic import (
     TypeTraffic,
     record_exchange,
 )
+from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
+from tallynet.simulation.node import Process
+
+if TYPE_CHECKING:
+    from tallynet.simulation.network import Network
 
 LIMITS = TransportLimits()
 SEGMENT_BYTES = MAX_PACKET_BYTES - HEADER_BYTES
@@ -27,29 +29,10 @@ INITIAL_WINDOW_BYTES = 10 * SEGMENT_BYTES
 # its slow start.
 MIN_RETRANSMISSION_SECONDS = 0.2
 SYN_TIMEOUT_SECONDS = 1.0
+HANDSHAKE_SECONDS = 750e-6  # of CPU time, for each side
 # (IP bytes, packets) that each side sends in the TCP and Noise handshakes, which take 2 round trips
 INITIATOR_HANDSHAKE = (419, 5)
 RESPONDER_HANDSHAKE = (300, 4)
-
-
-class Receiver(Protocol):
-    def receive_frame(self, sender: int, frame: Frame) -> None: ...
-
-    def report_failure(self, remote: int) -> None: ...
-
-    def report_activity(self, remote: int) -> None: ...
-
-    def charge_handshake(self) -> None: ...
-
-
-class Wire:
-    """What all transports of a fleet share."""
-
-    def __init__(self, scheduler: Scheduler, random: Random, link_loss_rate: float = 0.0) -> None:
-        self.scheduler = scheduler
-        self.random = random
-        self.delivery_rate = (1 - link_loss_rate) ** 2  # a packet passes two links
-        self.transports: list[Transport] = []
 
 
 class _Socket:
@@ -80,23 +63,20 @@ class _Socket:
 
 
 class Transport:
-    def __init__(
-        self, wire: Wire, index: int, link: Link, receiver: Receiver, accepts_inbound: bool = True
-    ) -> None:
+    def __init__(self, network: "Network", index: int, link: Link, accepts_inbound: bool) -> None:
         self.link = link
-        self.is_running = True
+        self.process: Process | None = None
+        self.is_silent = False  # if set, it sends and answers no packet until the next start
         self.partitions = 0  # a bit for each one; peers with equal values reach each other
         self.peak_connection_count = 0
         self.traffic: Traffic = defaultdict(TypeTraffic)
-        self._wire = wire
-        self._scheduler = wire.scheduler
+        self._network = network
+        self._scheduler = network.scheduler
         self._index = index
-        self._receiver = receiver
         self._accepts_inbound = accepts_inbound
         self._max_link_count = (
             LIMITS.link_count if accepts_inbound else LIMITS.outbound_only_link_count
         )
-        self._is_silent = False
         self._sockets: dict[int, _Socket] = {}
         self._is_eviction_scheduled = False
 
@@ -105,32 +85,30 @@ class Transport:
         self.traffic = defaultdict(TypeTraffic)
         self.peak_connection_count = len(self._sockets)
 
-    def stop(self, is_silent: bool = False) -> list[int]:
-        """Close all connections and return their peers. If `is_silent`, no packet is answered."""
-        self.is_running, self._is_silent = False, is_silent
-        sockets, self._sockets = self._sockets, {}
+    def list_connected_peers(self) -> list[int]:
+        return list(self._sockets)
+
+    def start(self, process: Process) -> None:
+        self.process, self.is_silent = process, False
+
+    def stop(self) -> None:
+        sockets, self._sockets, self.process = self._sockets, {}, None
         for socket in sockets.values():
             socket.is_open = False
-            if socket.remote is not None and self._can_reach(socket.peer):
-                delay = self.link.delay + socket.peer.link.delay
-                self._scheduler.call_later(delay, socket.peer._fail_socket, socket.remote)
-        return list(sockets)
-
-    def start(self) -> None:
-        self.is_running, self._is_silent = True, False
+            self._send_reset(socket)
 
     def connect_peer(self, peer: int, time: float) -> _Socket | None:
         """Start a handshake at `time` if one is needed. Return None if `peer` cannot be dialled."""
-        socket, remote = self._sockets.get(peer), self._wire.transports[peer]
-        if socket is None and remote._accepts_inbound:
-            socket = self._sockets[peer] = _Socket(remote)
+        socket = self._sockets.get(peer)
+        if socket is None and self.process is not None and self.process.can_dial(peer):
+            socket = self._sockets[peer] = _Socket(self._network.transports[peer])
             self._send_syn(socket, time, time + LIMITS.connect_timeout_seconds)
         return socket
 
     def send_frame(self, peer: int, frame: Frame) -> None:
         socket = self._sockets.get(peer) or self.connect_peer(peer, frame.send_time)
         if socket is None:
-            self._scheduler.call_later(0, self._receiver.report_failure, peer)
+            self._scheduler.call_later(0, self._report_failure, self.process, peer)
             return
         if frame.key is not None:
             if frame.key in socket.keys:
@@ -141,12 +119,25 @@ class Transport:
         else:
             socket.backlog.append(frame)
 
+    def reset_connection(self, peer: int) -> None:
+        """Report a failure to this peer's process, and reset the connection if there is one."""
+        if (socket := self._sockets.get(peer)) is None:
+            self._report_failure(self.process, peer)
+        else:
+            self._send_reset(socket)
+            self._fail_socket(socket)
+
     def _can_reach(self, remote: "Transport") -> bool:
-        return self.partitions == remote.partitions and not (self._is_silent or remote._is_silent)
+        if self.partitions != remote.partitions or self.is_silent or remote.is_silent:
+            return False
+        return not (self._network.cuts and self._network.is_cut(self._index, remote._index))
+
+    def _can_connect(self, remote: "Transport") -> bool:
+        return self._can_reach(remote) and remote._can_reach(self)
 
     def _is_any_lost(self, packet_count: int) -> bool:
-        rate = self._wire.delivery_rate
-        return rate < 1 and self._wire.random.random() >= rate**packet_count
+        rate = self._network.delivery_rate
+        return rate < 1 and self._network.random.random() >= rate**packet_count
 
     def _compute_round_trip(self, socket: _Socket) -> float:
         return 2 * (self.link.delay + socket.peer.link.delay)
@@ -156,8 +147,8 @@ class Transport:
     def _send_syn(self, socket: _Socket, time: float, deadline: float) -> None:
         remote, now = socket.peer, self._scheduler.now
         round_trip = self._compute_round_trip(socket)
-        is_lost = not self._can_reach(remote) or self._is_any_lost(2)
-        if is_lost or not remote.is_running:
+        is_lost = not self._can_connect(remote) or self._is_any_lost(2)
+        if is_lost or remote.process is None:
             self._charge_lost_packet(time, HEADER_BYTES, HANDSHAKE)
             if is_lost:
                 delay = min(time + SYN_TIMEOUT_SECONDS, deadline) - now
@@ -189,7 +180,7 @@ class Transport:
         remote = socket.peer
         if not socket.is_open or socket.remote is not None:  # the remote side's dial was faster
             return
-        if not (remote.is_running and self._can_reach(remote)):
+        if remote.process is None or not self._can_connect(remote):
             self._repeat_syn(socket, deadline)
             return
         other = remote._sockets.get(self._index)
@@ -209,12 +200,14 @@ class Transport:
     def _establish_connection(self, socket: _Socket) -> None:
         socket.use_time = self._scheduler.now
         self.peak_connection_count = max(self.peak_connection_count, len(self._sockets))
-        self._receiver.charge_handshake()
+        assert self.process is not None
+        self.process.charge_cpu(HANDSHAKE_SECONDS)
         self._send_backlog(socket)
         self._schedule_eviction()
         if socket.has_lost_frames:
-            self._receiver.report_failure(socket.peer._index)
-            self._receiver.report_activity(socket.peer._index)
+            self._scheduler.call_later(
+                0, self.process.add_event, self.process.peer.handle_reconnection, socket.peer._index
+            )
 
     # Frames
 
@@ -236,11 +229,12 @@ class Transport:
         if self._is_any_lost(packet_count):
             # Later packets reveal a loss within a round trip; the last one needs the timeout.
             self._charge_lost_packet(time, byte_count // packet_count, RETRANSMISSION)
-            is_last = self._wire.random.random() * packet_count < 1
+            is_last = self._network.random.random() * packet_count < 1
             departure_time += 2 * delay + is_last * MIN_RETRANSMISSION_SECONDS
-        # The microsecond keeps the frames of a connection in order, despite rounding.
-        arrival_time = socket.arrival_time = max(departure_time + delay, socket.arrival_time + 1e-6)
-        delay = arrival_time - self._scheduler.now
+        socket.arrival_time = self._network.compute_arrival_time(
+            frame, departure_time + delay, socket.arrival_time
+        )
+        delay = socket.arrival_time - self._scheduler.now
         for offset in range(MAX_CHUNK_BYTES, frame_bytes, MAX_CHUNK_BYTES):
             self._scheduler.call_later(delay * offset / frame_bytes, self._report_record, socket)
         self._scheduler.call_later(
@@ -261,8 +255,9 @@ class Transport:
         return last_time
 
     def _report_record(self, socket: _Socket) -> None:
-        if socket.remote is not None and socket.remote.is_open and self._can_reach(socket.peer):
-            socket.peer._receiver.report_activity(self._index)
+        process = socket.peer.process
+        if process and socket.remote and socket.remote.is_open and self._can_reach(socket.peer):
+            process.add_event(process.peer.handle_activity, self._index)
 
     def _receive_packets(
         self, socket: _Socket, frame: Frame, byte_count: int, packet_count: int
@@ -287,17 +282,18 @@ class Transport:
             acknowledgements = (count * HEADER_BYTES, count)
             remote.link.send_packets(now, *acknowledgements)
             self.link.receive_packets(now, acknowledgements[0])
-            shares, packets = frame.compute_type_shares(), (byte_count, packet_count)
-            record_exchange(
-                self.traffic, remote.traffic, shares, packets, acknowledgements, delivery_time
-            )
+            if self._network.is_counting_types:
+                shares, packets = frame.compute_type_shares(), (byte_count, packet_count)
+                record_exchange(
+                    self.traffic, remote.traffic, shares, packets, acknowledgements, delivery_time
+                )
             self._scheduler.call_later(delivery_time - now, self._deliver_frame, socket, frame)
 
     def _deliver_frame(self, socket: _Socket, frame: Frame) -> None:
         if frame.key is not None:
             socket.keys = tuple(key for key in socket.keys if key != frame.key)
         if socket.remote is not None and socket.remote.is_open:
-            socket.peer._receiver.receive_frame(self._index, frame)
+            self._network.deliver_frame(self._index, socket.peer._index, frame)
 
     # Failures
 
@@ -339,7 +335,23 @@ class Transport:
         if socket.is_open:
             socket.is_open = False
             del self._sockets[socket.peer._index]
-            self._receiver.report_failure(socket.peer._index)
+            self._report_failure(self.process, socket.peer._index)
+
+    def _report_failure(self, process: Process | None, peer: int) -> None:
+        if process is not None:
+            self._network.report_failure(process, peer)
+
+    def _send_reset(self, socket: _Socket) -> None:
+        """The reset follows the frames that are in transit."""
+        if socket.remote is not None and self._can_reach(remote := socket.peer):
+            now = self._scheduler.now
+            time = max(now + self.link.delay + remote.link.delay, socket.arrival_time + 1e-6)
+            self._scheduler.call_later(time - now, remote._receive_reset, socket.remote)
+
+    def _receive_reset(self, socket: _Socket) -> None:
+        now = self._scheduler.now
+        delay = self.link.receive_packets(now, HEADER_BYTES) - now
+        self._scheduler.call_later(delay, self._fail_socket, socket)
 
     def _schedule_eviction(self) -> None:
         if len(self._sockets) > self._max_link_count and not self._is_eviction_scheduled:

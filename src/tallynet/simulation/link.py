@@ -1,9 +1,27 @@
 """One peer's access link: a FIFO queue in each direction, which counts IP bytes."""
 
-from tallynet.simulation.sizing.model import LinkClass
+from typing import NamedTuple
 
 HEADER_BYTES = 52  # IPv4, and TCP with timestamps
 MAX_PACKET_BYTES = 1_500
+
+
+class LinkClass(NamedTuple):
+    """An access link. A packet is delayed by the sender's and the receiver's `delay_ms`."""
+
+    weight: float  # the share of the peers, relative to the other classes
+    uplink_kbps: int
+    downlink_kbps: int
+    delay_ms: float
+
+
+MOBILE_LINKS = (
+    LinkClass(20, 256, 1_000, 75),
+    LinkClass(50, 1_000, 5_000, 30),
+    LinkClass(30, 5_000, 20_000, 10),
+)
+
+UNLIMITED_LINK = LinkClass(1, 10**9, 10**9, 0)
 
 
 class Link:

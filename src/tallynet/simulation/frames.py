@@ -2,10 +2,10 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from typing import Any
 
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES, encode_messages
-from tallynet.simulation.sizing.trace import Step
 
 HANDSHAKE = "(handshake)"
 RETRANSMISSION = "(retransmission)"
@@ -15,9 +15,9 @@ class Frame:
     __slots__ = ("byte_count", "cause", "key", "messages", "send_time")
 
     def __init__(
-        self, messages: list[Message], data: bytes, send_time: float, cause: Step | None = None
+        self, messages: list[Message], data: bytes, send_time: float, cause: Any = None
     ) -> None:
-        """`data` is the encoding of `messages`."""
+        """`data` is the encoding of `messages`, and `cause` the sender's `Process.cause`."""
         self.messages = messages
         self.byte_count = len(data)
         # Identifies a large frame, which is not sent while an equal one is in transit.
