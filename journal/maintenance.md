@@ -67,7 +67,8 @@ joins to 20 peers missed a limit of 180 s; the delay now counts from the join's 
 
 Only a voter's request activated a cell leader. A holder with entries from an aborted attempt now does so too.
 Failed searches were repeated only before the close, which never comes if the quorum needs those votes; they are
-now repeated when peers return.
+now repeated when peers return. Maintenance seed 3201874 found that a wiped voter could be chosen to carry its own
+vote, and then denied having it; it is now the last choice.
 
 A prototype of this made seed 1032852 of 0.1.0 miss its limit of 150 s. It has 272 peers, a bare quorum, and 2 s
 for each 64 bytes of a proposal. The abort was proposed before the liveness phase, with 265 peers as reachable. About

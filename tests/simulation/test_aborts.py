@@ -225,3 +225,17 @@ def test_vote_that_the_quorum_needs_is_carried_over_once_its_holders_return():
     start_peers(simulation, absent_holders)
 
     assert offline_voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+def test_vote_is_carried_over_if_its_wiped_voter_is_the_first_choice_to_carry_it():
+    simulation = start_network(4, FIXED_RATES)
+    cell = simulation.chain.epoch.layout.cells[0]
+    voter = next(peer for peer in range(4) if next(cell.iterate_holders(peer)) == peer)
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    simulation.network.lost_types.add(StoreFragments)  # so the leader must ask for them again
+    start_peers(simulation, [voter])
+    simulation.scheduler.advance_time(15)
+    simulation.network.lost_types.clear()
+
+    assert voter in run_round(simulation, set(range(4)) - {voter}).counted

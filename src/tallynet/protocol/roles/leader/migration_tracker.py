@@ -4,6 +4,7 @@ A running voter submits its vote again by itself. For each other voter, the cell
 holder to rebuild the vote from the fragments of the aborted attempts and to disperse it anew.
 """
 
+import itertools
 import math
 
 from tallynet.protocol.chain.history import Epoch
@@ -77,7 +78,10 @@ class MigrationTracker:
                     continue
             elif detector.watch_peer(voter) and voter in reachable and not has_waited:
                 continue
-            holder = detector.select_peer(self._cell.iterate_holders(voter))
+            # A voter comes last: it answers requests for its own vote only from its disk.
+            others = (peer for peer in self._cell.iterate_holders(voter) if peer != voter)
+            itself = [voter] if voter in self._cell.rule.members else []
+            holder = detector.select_peer(itertools.chain(others, itself))
             if holder is not None and self._retries.should_transmit(voter, holder):
                 unreachable = self._epoch.registry.indices - reachable
                 self._outbox.send_message(
