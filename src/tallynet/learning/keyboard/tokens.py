@@ -28,7 +28,7 @@ _WORD_PATTERN = regex.compile(
     r"[\p{L}\p{N}][\p{L}\p{M}\p{N}]*(?:'\p{L}[\p{L}\p{M}]*)*"
     r"|(?![©®])(?=[\p{Extended_Pictographic}\p{Regional_Indicator}])\X"
 )
-_ASCII_WORD_PATTERN = re.compile(r"[a-z0-9]+(?:'[a-z]+)*")  # the same rule, three times as fast
+_ASCII_WORD_PATTERN = re.compile(r"[a-z0-9]+(?:'[a-z]+)*")  # the same rule, faster
 
 
 def normalize_text(text: str) -> str:

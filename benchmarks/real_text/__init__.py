@@ -1,0 +1,1 @@
+"""The comparison of label voting with its baselines on real text."""

@@ -1,0 +1,90 @@
+"""Real peers and the documented commands. Their labels must equal the in-process tally."""
+
+import contextlib
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import click
+import numpy as np
+
+from benchmarks.real_text.fleet import Fleet
+from benchmarks.real_text.voting import ROUND_COUNT, run_rounds
+from tallynet.cluster.manifest import load_cluster
+from tallynet.demo.network import find_free_ports
+from tallynet.demo.traffic import TrafficMeter
+from tallynet.learning.learner import State
+
+TALLYNET = [sys.executable, "-m", "tallynet"]
+PRETRAINED_INTERVAL = 10  # every tenth learner has the pretrained model, and the rest count
+
+
+def run_network(fleet: Fleet, peer_count: int) -> State:
+    """Return each peer's TCP payload over all rounds, and the result of `learn evaluate`."""
+    indices = np.linspace(0, len(fleet.phones) - 1, peer_count).round().astype(int)
+    with tempfile.TemporaryDirectory(prefix="tallynet-") as name, contextlib.chdir(name):
+        ports = iter(find_free_ports(2 * peer_count))
+        rows = (f"127.0.0.1,{next(ports)},{next(ports)}\n" for _ in indices)
+        Path("roster.csv").write_text("host,port,api_port\n" + "".join(rows))
+        options = f"--roster roster.csv --straggler-timeout 900 {fleet.task.format_init_options()}"
+        _run_tallynet("cluster", "init", "network", *options.split())
+        _run_tallynet("cluster", "start", "network")
+        try:
+            cluster = load_cluster(Path("network"))
+            meter = TrafficMeter(cluster)
+            learners = [_list_options(fleet, peer, index) for peer, index in enumerate(indices)]
+            _train_learners(learners)
+            traffic = meter.compute_means(round_count=1)
+            clients = [peer.create_client() for peer in cluster.peers]
+            texts = [fleet.read_text(index).training for index in indices]
+            for number, labels, exponents in run_rounds(fleet.task, texts):
+                if not all(
+                    np.array_equal(client.get_labels(number, 60), labels)
+                    and np.array_equal(client.get_count_exponents(number, 60), exponents)
+                    for client in clients
+                ):
+                    raise click.ClickException(f"round {number} differs from the in-process tally")
+        finally:
+            _run_tallynet("cluster", "stop", "network")
+        top_1_gains = []
+        for options, index in zip(learners, indices, strict=True):
+            test_path = fleet.directory / f"test-{index}.txt"
+            output = _run_tallynet("learn", "evaluate", *options, f"--test={test_path}")
+            baseline, model = (float(line.split()[-3][:-1]) for line in output.splitlines()[1:])
+            top_1_gains.append(model - baseline)
+    return {
+        "sent_bytes": np.array([peer.sent_bytes for peer in traffic]),
+        "received_bytes": np.array([peer.received_bytes for peer in traffic]),
+        "top_1_gains": np.array(top_1_gains),
+    }
+
+
+def _list_options(fleet: Fleet, peer: int, index: int) -> list[str]:
+    return [
+        f"--task={fleet.directory / 'shared.task'}",
+        f"--text={fleet.directory / f'private-{index}.txt'}",
+        f"--checkpoint={peer}.npz",
+        f"--model={'count' if peer % PRETRAINED_INTERVAL else 'pretrained'}",
+    ]
+
+
+def _run_tallynet(*arguments: str) -> str:
+    return subprocess.check_output([*TALLYNET, *arguments], text=True)
+
+
+def _train_learners(learners: list[list[str]]) -> None:
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for peer, options in enumerate(learners):
+            arguments = ["learn", "train", f"network/peers/{peer:04}", f"--rounds={ROUND_COUNT}"]
+            process = subprocess.Popen(
+                [*TALLYNET, *arguments, *options],
+                stdout=subprocess.DEVNULL if peer else None,
+                preexec_fn=lambda: os.nice(10),  # the peers share the cores, and have timeouts
+            )
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        if any(process.wait() for process in processes):
+            raise click.ClickException("a learner failed")

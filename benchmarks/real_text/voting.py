@@ -1,0 +1,31 @@
+"""The rounds of a fleet in one process, with the product's voters and its exact tally."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from tallynet.learning.keyboard.label_log import select_probes
+from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.tokens import Text
+from tallynet.learning.keyboard.voter import Voter
+from tallynet.learning.learner import RoundLabels
+from tallynet.tally.histogram import count_votes
+
+ROUND_COUNT = 20
+
+
+def run_rounds(task: KeyboardTask, texts: Sequence[Text]) -> Iterator[RoundLabels]:
+    voters = [Voter(task, text) for text in texts]
+    previous, elected_words = None, set()
+    for number in range(1, ROUND_COUNT + 1):
+        probes = select_probes(task, previous)
+        votes = np.stack([voter.create_vote(number, probes, elected_words) for voter in voters])
+        tally = count_votes(votes, 0)
+        previous = RoundLabels(
+            number,
+            tally.compute_labels(minimum_votes=task.minimum_label_votes),
+            tally.compute_count_exponents(minimum_votes=task.minimum_label_votes),
+        )
+        columns = (column[task.is_spelling_probe] for column in previous[1:])
+        elected_words.update(word for word, _ in task.spelling.read_words(number, *columns))
+        yield previous
