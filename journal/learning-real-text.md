@@ -90,8 +90,9 @@ from only 6 phones of chat and tweets.
 
 ## The former `neural` model
 
-It has no pretraining, sees two words, and cannot vote in buckets. It stays only so that stored tasks
-and checkpoints continue, and for the synthetic benchmark of the bridge.
+With the first release's task and labels (seed 11, 27 phones, 10 rounds), it reaches 14.4, and that
+release's count model 15.1. It wins nowhere on real text, so it stays only for stored tasks and
+checkpoints. The benchmarks of both on synthetic text are in commit `f8d2ba2`.
 
 ## FedAdam
 

@@ -38,6 +38,13 @@ COMPARISONS = (
     ("bridge, labels, cache", "labels, cache"),
     *((f"round {number}, cache", "control, cache") for number in EARLY_ROUNDS),
 )
+_PAGE_START = """<!doctype html><meta charset="utf-8"><title>Label voting on real text</title>
+<style>body { font-family: sans-serif } td { padding: 2px 8px; text-align: right }</style>
+<h1>Label voting on real text</h1>
+<p>A row is a method / its control. Gains are in points, on the end of each phone's text, and on
+words of the vocabulary unless they say otherwise. The plots have the cache on both sides.
+<p><img alt="Gains by method, round and phone" src="data:image/png;base64,IMAGE">
+"""
 PhoneKey = tuple[str, int]  # the name of a seed's directory, and a phone's index
 
 
@@ -121,11 +128,7 @@ def write_report(results: Results, real_peers: State, directory: Path) -> None:
     _plot_gains(results, sample).savefig(image := io.BytesIO(), format="png", dpi=110)
     (directory / "report.png").write_bytes(image.getvalue())
     (directory / "report.html").write_text(
-        '<!doctype html><meta charset="utf-8"><title>Label voting on real text</title>'
-        "<style>body{font-family:sans-serif}td,th{padding:2px 8px;text-align:right}</style>"
-        "<h1>Label voting on real text</h1><p>A row is a method / its control. Gains are in points, "
-        "on the end of each phone's text, and on words of the vocabulary unless they say otherwise."
-        f'<p><img alt="Gains" src="data:image/png;base64,{base64.b64encode(image.getvalue()).decode()}">'
+        _PAGE_START.replace("IMAGE", base64.b64encode(image.getvalue()).decode())
         + "".join(_format_table(title, rows) for title, rows in tables.items()),
         encoding="utf-8",
     )

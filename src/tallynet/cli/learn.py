@@ -73,7 +73,7 @@ def learn() -> None:
 @click.option(
     "--classes",
     "class_count",
-    type=click.IntRange(len(MARKERS) + 1, 1_000_000),
+    type=click.IntRange(len(MARKERS) + 1, keyboard_task.MAXIMUM_CLASS_COUNT),
     default=keyboard_task.DEFAULT_CLASS_COUNT,
     help="Maximum vocabulary size.",
 )

@@ -30,11 +30,6 @@ class FleetAccuracy(Struct, frozen=True):
     tests: dict[str, float]  # global, own, smallest, slang
     languages: dict[str, float]
 
-    def convert_to_percent(self) -> dict[str, float]:
-        """Return the tests and the languages in one mapping."""
-        fractions = self.tests | self.languages
-        return {name: round(100 * fraction, 2) for name, fraction in fractions.items()}
-
 
 def generate_global_test(corpus: SyntheticCorpus, phone_count: int) -> Examples:
     return corpus.generate_fleet_examples(Stream.GLOBAL_TEST, phone_count, GLOBAL_TEST_SIZE)

@@ -27,6 +27,7 @@ from tallynet.learning.keyboard.tokens import (
 )
 from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, RoundLabels, State
+from tallynet.learning.sparse_counts import WORD_MASK
 from tallynet.learning.text import START_CLASS, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
@@ -65,6 +66,8 @@ class PrivateText:
         self._task = task
         self.version = _get_file_version(path)
         text = encode_lines(read_lines([path]), task.tokenizer, task.words)
+        if len(text.words) > WORD_MASK:
+            raise OperatorError(f"{path} has too many distinct words; the limit is {WORD_MASK}")
         self.whole = Text(text.words, remove_empty_messages(text.tokens))
         training, self.held_out = split_held_out(self.whole.tokens)
         self.training = Text(text.words, training)

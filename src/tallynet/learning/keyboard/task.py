@@ -39,6 +39,7 @@ from tallynet.runtime.documents import parse_file
 from tallynet.runtime.files import replace_file
 
 DEFAULT_CLASS_COUNT = 32_000
+MAXIMUM_CLASS_COUNT = 1_000_000
 DEFAULT_PROBE_COUNT = 50_000
 # Every phone holds the n-grams of this much public text, in about 60 bytes per token.
 MAXIMUM_PUBLIC_TOKEN_COUNT = 2_000_000
@@ -172,8 +173,11 @@ def build_task(
         vocabulary = _rank_words(text.words, text.tokens)[: class_count - len(MARKERS)]
     words = (*MARKERS, *vocabulary)
     classes = {word: index for index, word in enumerate(words)}
-    if len(classes) < len(words):
-        raise ValueError(f"vocabulary repeats a word, or has one of {MARKERS}")
+    if not len(words) == len(classes) <= MAXIMUM_CLASS_COUNT:
+        raise ValueError(
+            f"vocabulary and {MARKERS} have {len(words)} words, of which {len(classes)} are "
+            f"distinct; expected at most {MAXIMUM_CLASS_COUNT}, and no repetition"
+        )
     token_classes = np.array([classes.get(word, UNKNOWN_CLASS) for word in text.words], np.int32)
     tokens = token_classes[_sample_messages(remove_empty_messages(text.tokens))]
     del text
