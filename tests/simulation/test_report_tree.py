@@ -5,7 +5,7 @@ from collections import defaultdict
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages.reports import CellReport, CloseRequest
+from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost
 from tallynet.protocol.services.routing.router import Router
 from tallynet.simulation.network import Cut
 from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
@@ -70,3 +70,31 @@ def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
     message_counts = count_sent_messages(simulation)
     simulation.scheduler.advance_time(30)
     assert 0 < message_counts[CellReport] < 3_000
+
+
+def test_proposer_gets_reports_only_as_merged_by_its_children(simulation):
+    covered_cells = set()
+
+    def record_frame(process, destination, frame):
+        for message in frame:
+            if isinstance(message, CellReport) and message.level == TOP_LEVEL:
+                covered_cells.add(len(message.cells))
+
+    simulation.hooks.on_send.append(record_frame)
+    run_round(simulation, range(PEER_COUNT))
+    assert 1 < max(covered_cells) <= CELL_COUNT // 2
+
+
+def test_losses_of_one_group_reach_the_proposer_as_one_message(simulation):
+    epoch, levels = simulation.chain.epoch, []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: levels.extend(m.level for m in frame if isinstance(m, InputLost))
+    )
+    for cell in list(epoch.layout.cells)[: CELL_COUNT // 2]:
+        process = simulation.nodes[cell.holders[-1]].process
+        process.peer._height_states.get_store(epoch.height).report_loss(cell)
+        process.request_flush()
+    simulation.scheduler.advance_time(0.9)
+    proposer = simulation.nodes[list_path(simulation, 0)[-1]].process.peer
+    assert proposer._attempt._proposer.supervisor.find_abort_cause() is not None
+    assert levels.count(TOP_LEVEL) <= 1 < levels.count(1)
