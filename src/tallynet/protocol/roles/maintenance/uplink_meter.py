@@ -159,6 +159,9 @@ class UplinkMeter:
             (*rotate_items(cell.holders[: cell.high_bandwidth_count], request_id), *cell.holders)
         )
         peers = [p for p in holders if p != self._index and p not in self._detector.suspected]
+        # Every voter is connected to these, so they would answer first, and get every sample.
+        leaders = cell.list_connected_leaders(self._history.height)
+        peers = [peer for peer in peers if peer not in leaders] or peers
         for peer in peers[:CANDIDATE_COUNT]:
             self._outbox.send_message(
                 peer, MeasurementRequest(self._history.height, request_id, b"")

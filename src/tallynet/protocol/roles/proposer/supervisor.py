@@ -62,6 +62,7 @@ class Supervisor:
         self._quorum = height_state.epoch.registry.compute_quorum(self._settings)
         self._height_state = height_state
         self._router = router
+        self._detector = detector
         self._retries = detector.create_retries()
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
         self._phase = Phase.IDLE
@@ -207,8 +208,11 @@ class Supervisor:
         still have their outputs. See journal/failure-detection.md.
         """
         now, unreachable = self._clock.now, self.unreachable
-        # If a peer of the layout is gone, some output will probably never be pushed.
-        delay = 0 if unreachable & self._epoch.layout.reachable else self._timing.pull_delay_seconds
+        # If a peer of the layout is gone, some output will probably never be pushed. One that has
+        # just fallen silent is found only by the requests.
+        delay = min(self._detector.hedge_timeout_seconds, self._timing.pull_delay_seconds)
+        if unreachable & self._epoch.layout.reachable:
+            delay = 0
         if not self._clock.check_deadline(self._start_times[Phase.TALLYING] + delay):
             return
         # Each change is passed on to all unfinished tasks, so changes are collected first.

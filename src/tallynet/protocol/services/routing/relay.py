@@ -26,6 +26,7 @@ from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
 PARTIAL_REPLY_DELAY_SECONDS = 0.04
+POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if that is longer
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
 PROGRESS_REPLY_DELAY_SECONDS = 1.0
@@ -363,7 +364,10 @@ class Relay:
         if broadcast.node == ROOT_NODE or not broadcast.pending_nodes:
             self._pass_on_replies(broadcast)
         else:
-            self._schedule_reply(broadcast, PARTIAL_REPLY_DELAY_SECONDS)
+            # A poll can wait for many handshakes, and each partial reply repeats the earlier ones.
+            age = 0 if broadcast.is_accept else self._clock.now - broadcast.start_time
+            delay = min(age * POLL_REPLY_DELAY_SHARE, PROGRESS_REPLY_DELAY_SECONDS)
+            self._schedule_reply(broadcast, max(delay, PARTIAL_REPLY_DELAY_SECONDS))
 
     def _schedule_reply(self, broadcast: _Broadcast, delay: float) -> None:
         broadcast.reply_time = min(broadcast.reply_time, self._clock.now + delay)
