@@ -337,7 +337,7 @@ def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices
     return swapped
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=2)
 def build_layout(
     settings: Settings, placement: Placement, reachable: PeerSet, leaving: PeerSet = NO_PEERS
 ) -> Layout:

@@ -185,6 +185,6 @@ def _assign_cells(ascending_strata: NDArray[np.int64], cell_count: int) -> NDArr
     return np.sort(ascending_strata * cell_count + cell_indices) % cell_count
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=2)
 def build_placement(settings: Settings, registry: Registry, reachable: PeerSet) -> Placement:
     return Placement(settings, registry, reachable)

@@ -188,6 +188,6 @@ class TaskGraph:
             yield from self._layout.iterate_workers(stage.first_worker + ordinal)
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=2)
 def build_task_graph(settings: Settings, layout: Layout) -> TaskGraph:
     return TaskGraph(settings, layout)

@@ -140,7 +140,7 @@ class Registry:
         return None
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=2)
 def intern_registry(registry: Registry) -> Registry:
     """Return equal registries as one object, so that the peers of a simulation share it."""
     return registry
