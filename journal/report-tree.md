@@ -30,4 +30,34 @@ The limit of two backups matters without forwarders too. In a fleet just below i
 sees 60% by chance, and would have woken one proposer after another, each polling every peer.
 
 The radix is `merge_radix`, which the simulator mostly sets to 2 or 3, so small seeds have several
-levels. Reports of lost votes and membership changes still go straight to the proposer.
+levels.
+
+## Merging after all
+
+Forwarders that merge nothing bound the proposer's connections, but not its bytes: with votes spread over 15 s,
+each cell reported about 40 times, and the proposer downloaded 315 KB a round at 4,000 real processes and 950 KB
+at 12,000. It also sent each cell a request every 2 s, and got an answer to each.
+
+| option | result |
+| --- | --- |
+| Leaders report only changes of state | A prototype: 520 KB at 40,000. Still one message for each cell, and the straggler timeout could start 8 s late. |
+| Forwarders send lists of reports | About 50 bytes for each cell and change (calculated). Not built. |
+| Counts in place of sets until the close | Cohort minimums and the attendance need the sets. Not built. |
+| **A report covers a set of cells** | The objection above, that a merged report can be partial, goes away once it names its cells. The proposer's view is one more merged report, so one function serves both. |
+
+- A forwarder sends what has arrived since its last report: at most every 2 s if only admitted votes have changed,
+  and otherwise every 50 ms. These are rate limits, not delays, so they do not add up over the levels.
+- Peers are named by their positions among the voters of the report's cells. 4,096 voters take 512 bytes, where
+  their indices among 40,000 took 5,000. A report can then no longer name a peer of another cell.
+- A merged report has no single route. Each node remembers who has reported to it, and replies go down hop by
+  hop. That removed `ForwardedReply`; `ProposerBlocked` and `CellUnreachable` became `RouteRefused`.
+- A request is answered only if the reports go to another peer than its sender.
+- Measured uplinks travel only with a closed cell's report. An abort therefore registers fewer of them.
+- Losses take the same tree, as `InputLost`, one a second for each group.
+
+**What failed.** A peer that served two nodes of one level was sent one refusal for the cells of both, and closed
+the connection for an invalid address. Messages to reporters are now split by group.
+
+**What remains.** Membership changes go straight to the proposer: a contact's request withdraws every join that
+it does not list, and a merged request would need that rule at each level. A forwarder that was left for another
+can send one stale state up to 2 s later; the cell's next retransmission corrects it.
