@@ -43,7 +43,7 @@ from tallynet.protocol.messages.reports import (
     ProgressReport,
     RouteRefused,
 )
-from tallynet.protocol.placement.layout import ROOT_NODE, Cell
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
@@ -53,7 +53,7 @@ from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
-from tallynet.protocol.roles.voter.leader_contacts import LeaderContacts
+from tallynet.protocol.roles.voter.contacts import Contacts
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
@@ -138,7 +138,9 @@ class Attempt:
             get_measured_uplink,
         )
         self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
-        self._contacts = LeaderContacts(environment, detector, height, cell)
+        self._connected_leaders = cell.list_connected_leaders(height)
+        self._standby_parents = epoch.layout.list_standby_parents(self._index)
+        self._contacts = Contacts(environment, detector)
         self._migration = VoteMigration(
             environment, detector, disk, epoch, cell, height_states, self._disperser
         )
@@ -226,8 +228,8 @@ class Attempt:
             self._disk.request_sync()
             if self.epoch.height > BOOTSTRAP_HEIGHT:
                 self._warm_up()
-        if self._warm_up_time is None and self.is_ready and self.voter.admitted_id is None:
-            self._contacts.check_timeouts()
+        if self._warm_up_time is None and self.is_ready:
+            self._call_contacts()
 
     def _send_freshness_request(self) -> None:
         height = self.epoch.height
@@ -244,6 +246,13 @@ class Attempt:
             self._forwarder.handle_request(sender, request)
         else:
             self._proposer.handle_freshness_request(sender, request)
+
+    def _call_contacts(self) -> None:
+        """Leaders wait for a voter that they reach, and the standby parent brings the result."""
+        if self.voter.state != "admitted":
+            self._contacts.ensure_calls(self._connected_leaders)
+        if self.voter.state != "none":
+            self._contacts.ensure_calls(self._standby_parents)
 
     def _warm_up(self) -> None:
         """Take handshakes, phase 1 and the codec's tables off the next round's critical path."""
@@ -265,10 +274,7 @@ class Attempt:
                 or holder in self._disperser.delegates
                 or index not in self.cell.rule.members
             ]
-        node = epoch.layout.get_node(index)
-        assert node is not None
-        if (parent := epoch.layout.get_parent_node(node)) != ROOT_NODE:
-            peers.append(epoch.layout.ranked[epoch.layout.get_standby_node(parent)])
+        peers += self._standby_parents
         peers += epoch.graph.list_consuming_peers(index, epoch.height)
         for peer in dict.fromkeys(peers):
             self._outbox.open_connection(peer)

@@ -79,6 +79,7 @@ from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.histogram import Tally
@@ -176,11 +177,9 @@ class Peer:
         self._dispatch_message(sender, message)
         self._apply_chosen_proposal()
         if message.height > self._history.height:
-            # The next decision is normally on its way down the relay tree.
-            is_expected = self.is_ready and message.height == self._history.height + 1
-            is_expected = is_expected and type(message) is not Decided
-            delay = self._identity.timing.pull_delay_seconds if is_expected else 0
-            self._catch_up.handle_higher_height(sender, message.height, delay)
+            self._catch_up.handle_higher_height(
+                sender, message.height, self._get_fetch_delay(message)
+            )
 
     def handle_connection_failure(self, peer: int, now: float) -> None:
         self._clock.advance_time(now)
@@ -464,6 +463,14 @@ class Peer:
         self._chosen_hash = message.decision_hash
         self._apply_chosen_proposal()
 
+    def _get_fetch_delay(self, message: Message) -> float:
+        """Return how long to wait for the relay tree, which normally brings the next decision."""
+        if not self.is_ready or message.height > self._history.height + 1:
+            return 0
+        if isinstance(message, Decided):
+            return compute_chunk_wait(self._detector.hedge_timeout_seconds, message.tail_count)
+        return self._identity.timing.pull_delay_seconds
+
     def _get_proposal_hash(self) -> bytes:
         return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()
 
@@ -483,7 +490,9 @@ class Peer:
     def _apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self._attempt, None
         if ended is not None:
-            decided = Decided(self._history.height + 1, decisions[0].compute_hash())
+            decided = Decided(
+                self._history.height + 1, decisions[0].compute_hash(), ended.relay.tail_count
+            )
             for peer in ended.relay.list_downstream_peers():
                 self._outbox.send_message(peer, decided)
         self._height_states.unload_height(self._history.height)

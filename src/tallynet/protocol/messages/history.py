@@ -22,6 +22,7 @@ class Decided(Message, tag=2):
     """The decision of `height - 1` has this hash."""
 
     decision_hash: bytes
+    tail_count: Natural = 0  # the number of `RelayChunk`s of its proposal, if the sender got them
 
 
 class HistoryRequest(Message, tag=3):

@@ -44,9 +44,9 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (has_low_bandwidth(member) or not member.accepts_inbound)
 
 
-def is_replicated(slice_bytes: int, cell: Cell) -> bool:
+def is_replicated(slice_bytes: int, slice_count: int) -> bool:
     """Return whether a vote with slices of this size is small enough for standbys to get them."""
-    return slice_bytes * cell.slice_count <= MAX_REPLICATED_VOTE_BYTES
+    return slice_bytes * slice_count <= MAX_REPLICATED_VOTE_BYTES
 
 
 def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:

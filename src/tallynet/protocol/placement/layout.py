@@ -36,6 +36,8 @@ RELAY_SUBSTITUTE_COUNT = 8
 # A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
 FALLBACK_CANDIDATE_COUNT = 64
 SOURCE_ROTATION_SECONDS = 120
+# A slower standby needs half a second more to send its count, but each slice is a download of 3 V.
+MAX_STANDBY_SLICE_COUNT = 2
 ROOT_NODE = -1
 
 
@@ -91,13 +93,17 @@ class Cell:
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
         """Yield the fragment's holder, then each other holder.
 
-        The first steps are `slice_count` long, so the standbys of different slices differ. They
-        skip the leaders, which receive enough.
+        A high-bandwidth parity holder is the standby of a slice, if there are enough. The next
+        steps are `slice_count` long, so that they differ between slices. They skip the leaders,
+        which receive enough.
         """
         holders, count = self.holders, len(self.holders)
         leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
+        positions, spare_count = [fragment_index], leaders.start - self.slice_count
+        if fragment_index < min(self.slice_count, MAX_STANDBY_SLICE_COUNT * spare_count):
+            positions.append(self.slice_count + fragment_index % spare_count)
         steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
-        positions = [fragment_index, *(i % count for i in steps if i % count not in leaders)]
+        positions += [i % count for i in steps if i % count not in (*leaders, *positions)]
         yield from (holders[position] for position in positions)
         others = rotate_items(range(count), fragment_index + self.slice_count)
         yield from (holders[position] for position in others if position not in positions)
@@ -281,6 +287,13 @@ class Layout:
         """Return the inner node whose owner also connects to the children of inner node `node`."""
         level = self._get_inner_level(node)
         return level[(node - level.start + len(level) // 2) % len(level)]
+
+    def list_standby_parents(self, peer: int) -> list[int]:
+        """Return the standby of the peer's parent; nothing for the top level."""
+        node = self.get_node(peer)
+        if node is None or (parent := self.get_parent_node(node)) == ROOT_NODE:
+            return []
+        return [self.ranked[self.get_standby_node(parent)]]
 
     def list_standby_children(self, node: int) -> Sequence[int]:
         """Return the nodes of which `node` is the standby parent. The top level forms a ring."""

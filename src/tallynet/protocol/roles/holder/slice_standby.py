@@ -2,7 +2,8 @@
 
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
-other one, and counts the slice too if that one is overdue. See journal/hedges.md.
+other one, and counts the slice too if that one is overdue. None of this is done for large votes,
+for which the links have no spare capacity. See journal/hedges.md.
 """
 
 import math
@@ -12,7 +13,6 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.placement.delegation import is_replicated
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -73,6 +73,8 @@ class SliceStandby:
             or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
         ):
             return
+        if not self._store.allows_hedges:
+            return
         for slice_index, duty in self._duties.items():
             self._fill_gaps(slice_index, duty)
             if duty.executor == self._index or (is_ending and self._is_executor_overdue(duty)):
@@ -108,16 +110,12 @@ class SliceStandby:
         for vote, time in list(duty.gap_times.items()):
             if self._store.get_fragment(*vote, slice_index) is not None:
                 del duty.gap_times[vote]
-            elif (is_executor or self._is_replicated(vote)) and self._clock.check_deadline(
+            elif (is_executor or self._closed_time == math.inf) and self._clock.check_deadline(
                 time + delay
             ):
                 self._outbox.count_mark(Mark.SLICE_PULLED)
                 self._clock.schedule_tick()
                 self._reconstruction.request_fragment(*vote, slice_index, self._absent)
-
-    def _is_replicated(self, vote: tuple[int, VoteId]) -> bool:
-        fragment_bytes = self._store.estimate_fragment_bytes(*vote)
-        return self._closed_time == math.inf and is_replicated(fragment_bytes, self._cell)
 
     def _is_executor_overdue(self, duty: _Duty) -> bool:
         if 100 * len(duty.gap_times) > MAX_GAP_PERCENT * len(self._admissions):

@@ -14,6 +14,8 @@ from tallynet.protocol.messages.dispersal import CellView
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Cell
 
+RETURNING_GROUP_PERCENT = 1
+
 
 class VoterPresence:
     def __init__(
@@ -79,8 +81,9 @@ class VoterPresence:
         detector, members = self._detector, self._epoch.registry.members
         if missing - detector.suspected:
             return True
-        # Peers return in groups after a partition or a restart.
-        if self.find_returned_voters(self._timing.close_delay_seconds):
+        # After a partition, more peers follow the first ones. Single peers return all the time.
+        returned = self.find_returned_voters(self._timing.close_delay_seconds)
+        if 100 * len(returned) >= RETURNING_GROUP_PERCENT * len(self._cell.voters):
             return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted

@@ -61,7 +61,7 @@ class Uploader:
         if not self._upload_count:
             self._upload_time = self._clock.now
         # A second upload costs a second dispersal, so only one small vote is hedged.
-        is_hedged = self._upload_count <= 1 and is_replicated(max(map(len, slices)), self._cell)
+        is_hedged = self._upload_count <= 1 and is_replicated(max(map(len, slices)), len(slices))
         candidates = self._iterate_delegates(is_worth_batching(slices))
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer

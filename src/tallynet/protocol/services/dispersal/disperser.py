@@ -211,7 +211,7 @@ class Disperser:
                 self._queue_fragment(dispersal, fragment_index, holder)
             for fragment_index, holder in copies:
                 self._queue_copy(dispersal, fragment_index, holder)
-            if is_replicated(len(dispersal.fragments[-1]), cell):
+            if is_replicated(len(dispersal.fragments[-1]), cell.slice_count):
                 for fragment_index, holder in replicas:
                     self._queue_copy(dispersal, fragment_index, holder, is_replica=True)
 

@@ -11,6 +11,15 @@ from tallynet.protocol.records.cell_log import compute_entry_hash
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 MAX_CHUNK_COUNT = 4_096
+# So many chunks are cheap to fetch twice, and so many more are worth waiting one hedge timeout for.
+CHEAP_CHUNK_COUNT = 4
+CHUNKS_PER_TIMEOUT = 8
+
+
+def compute_chunk_wait(hedge_timeout_seconds: float, tail_count: int) -> float:
+    """Return how long a chosen proposal is awaited from the parent before it is fetched whole."""
+    chunk_count = min(tail_count, MAX_CHUNK_COUNT) - CHEAP_CHUNK_COUNT
+    return hedge_timeout_seconds * max(0, chunk_count) / CHUNKS_PER_TIMEOUT
 
 
 @dataclass

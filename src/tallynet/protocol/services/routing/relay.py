@@ -22,7 +22,7 @@ from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
-from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
+from tallynet.protocol.services.routing.chunked_request import ChunkedRequest, compute_chunk_wait
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
 PARTIAL_REPLY_DELAY_SECONDS = 0.04
@@ -30,7 +30,6 @@ POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if 
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
 PROGRESS_REPLY_DELAY_SECONDS = 1.0
-CHUNKS_PER_TIMEOUT = 5
 
 
 @dataclass
@@ -96,6 +95,10 @@ class Relay:
         self._is_taking_over = is_taking_over
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
 
+    @property
+    def tail_count(self) -> int:
+        return max((item.chunks.tail_count for item in self._broadcasts.values()), default=0)
+
     def start_broadcast(
         self,
         request: Request,
@@ -131,10 +134,12 @@ class Relay:
             for broadcast in self._broadcasts.values()
             if not (broadcast.chunks.is_complete or broadcast.source in self._detector.suspected)
         ]
-        # Fetching repeats the whole transfer, so a long one is awaited for longer.
-        tail_count = max((item.chunks.tail_count for item in self._broadcasts.values()), default=0)
-        timeout = self._detector.hedge_timeout_seconds * (1 + tail_count / CHUNKS_PER_TIMEOUT) / 2
-        return max(times, default=-math.inf) + timeout
+        timeout = self._detector.hedge_timeout_seconds
+        return (
+            max(times, default=-math.inf)
+            + timeout / 2
+            + compute_chunk_wait(timeout, self.tail_count)
+        )
 
     def handle_request(self, sender: int, message: RelayRequest) -> None:
         node, request = message.node, message.request

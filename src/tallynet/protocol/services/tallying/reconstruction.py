@@ -109,8 +109,7 @@ class FragmentReconstruction:
         source = self._detector.select_substitute(
             self._iterate_sources(cell, voter, vote_id),
             None if current in self._refusers else current,
-            # No round waits for a fragment of an earlier height, so that is not worth a hedge.
-            request_time if self._epoch.height == self._store.current_height else None,
+            request_time if self._store.allows_hedges else None,
         )
         if source is None:
             self._report_exhausted_sources(voter)

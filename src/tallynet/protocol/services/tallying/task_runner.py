@@ -220,7 +220,9 @@ class TaskRunner:
             candidates = self._store.custody.iterate_executors(edge.task)
             key = (edge, self._store.current_height)  # a decision can change the candidates
             executor = self._detector.select_substitute(
-                candidates, job.executors.get(key), job.demand_start if self._is_current else None
+                candidates,
+                job.executors.get(key),
+                job.demand_start if self._store.allows_hedges else None,
             )
             if executor is None:
                 if self._graph.get_kind(edge.task) is TaskKind.COUNT:
@@ -254,9 +256,10 @@ class TaskRunner:
             if job.missing_votes is None:
                 job.missing_votes = list(closed_set.items())
                 # A vote is admitted before its last fragments arrive, so those get some time.
-                job.demand_start = min(
-                    job.demand_start, self._clock.now + self._detector.hedge_timeout_seconds
-                )
+                delay = self._timing.pull_delay_seconds
+                if self._store.allows_hedges:
+                    delay = self._detector.hedge_timeout_seconds
+                job.demand_start = min(job.demand_start, self._clock.now + delay)
                 job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
                 is_demanded = self._clock.now >= job.demand_start
                 self._clock.schedule_check(self._clock.now if is_demanded else job.demand_start)

@@ -22,6 +22,7 @@ from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
 )
+from tallynet.protocol.placement.delegation import is_replicated
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.repairers import iterate_past_repairers
 from tallynet.protocol.records.cell_log import (
@@ -89,6 +90,13 @@ class VoteStore:
     def get_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bytes | None:
         data_by_index = self.fragments.get((voter, vote_id))
         return None if data_by_index is None else data_by_index.get(fragment_index)
+
+    @property
+    def allows_hedges(self) -> bool:
+        """Whether a round waits for these votes, and they are small enough to be fetched twice."""
+        fragment_bytes = self.estimate_fragment_bytes(0, b"")
+        is_current = self.epoch.height == self._history.height
+        return is_current and is_replicated(fragment_bytes, self.epoch.layout.slice_count)
 
     def estimate_fragment_bytes(self, voter: int, vote_id: VoteId) -> int:
         """Return the size of a stored fragment of the vote, else of another vote, else 0."""
