@@ -98,6 +98,7 @@ class UplinkMeter:
         # When the next requests are sent. The first ones precede the handshakes of the warm-up.
         self._step_time = self._clock.now if self._timing.measurement_interval_seconds else math.inf
         self._measurement: _Measurement | None = None
+        self._measurement_count = 0
         self._estimated_kbps = 0.0  # 0: unknown
         self._measured_kbps = 0
         self._registered_kbps = min(environment.identity.certificate.uplink_kbps, MAX_KBPS)
@@ -155,8 +156,12 @@ class UplinkMeter:
         request_id = self._random.getrandbits(16)
         cell = self._history.epoch.layout.get_cell(self._index)
         assert cell is not None
+        # A whole cell measures when it starts, and consecutive offsets spread that evenly.
+        offset = (cell.holders + cell.other_voters).index(self._index)
+        offset += CANDIDATE_COUNT * self._measurement_count
+        self._measurement_count += 1
         holders = dict.fromkeys(
-            (*rotate_items(cell.holders[: cell.high_bandwidth_count], request_id), *cell.holders)
+            (*rotate_items(cell.holders[: cell.high_bandwidth_count], offset), *cell.holders)
         )
         peers = [p for p in holders if p != self._index and p not in self._detector.suspected]
         # Every voter is connected to these, so they would answer first, and get every sample.
@@ -182,7 +187,8 @@ class UplinkMeter:
         lower_bound, registered_kbps = _compute_kbps(minima.padded_seconds), self._registered_kbps
         is_match = _is_within_factor(kbps, registered_kbps, CONFIRMATION_FACTOR)
         is_plausible = kbps <= lower_bound * MAX_GAIN_OVER_BOUND
-        has_converged = (is_match and is_plausible) or measurement.has_repeated_minima
+        is_certain = lower_bound * TOLERANCE_FACTOR >= MAX_KBPS and kbps == MAX_KBPS
+        has_converged = is_certain or (is_match and is_plausible) or measurement.has_repeated_minima
         gain = MAX_GAIN_OVER_BOUND if has_converged else UNCONVERGED_GAIN_OVER_BOUND
         estimated_kbps = min(kbps, max(lower_bound * gain, registered_kbps))
         if has_converged or sample_count == len(SAMPLE_DELAYS_SECONDS):
