@@ -5,6 +5,7 @@ import pytest
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellRequest
 from tallynet.protocol.messages.tallying import RestoreReply
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
@@ -74,6 +75,34 @@ def test_acknowledged_vote_is_counted_after_every_disk_is_replaced_in_turn(is_re
 
     assert 5 in run_round(simulation, range(5)).counted
     assert not (is_restore and list_abort_reasons(simulation))
+
+
+@pytest.mark.parametrize("is_second_wiped", [False, True])
+def test_restored_holder_does_not_recover_from_holders_without_the_admission(is_second_wiped):
+    simulation = start_network(20, FIXED_RATES, holders_per_cell=5)
+    epoch = simulation.chain.epoch
+    first, second, third, *uninformed = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (first, third)}
+
+    def lose_entries(_, destination, frame):
+        if destination in uninformed:
+            frame[:] = [m for m in frame if type(m) not in (CellAdopt, CellAppend, CellRequest)]
+
+    simulation.hooks.on_send.insert(0, lose_entries)
+    admit_votes(simulation, [first])
+    simulation.stop_peers([first, second, third])
+    simulation.hooks.on_send.remove(lose_entries)
+    if is_second_wiped:
+        simulation.wipe_peer(second)
+        simulation.start_peers([second])
+    replace_disk(simulation, first, backups[first])
+    simulation.nodes[third].replace_storage(backups[third])
+    simulation.start_peers([third])
+
+    final_round = run_round(simulation, set(range(20)) - {first, second, third})
+
+    assert list_abort_reasons(simulation) == ["cell 0 has too few reachable holders to commit"]
+    assert first in final_round.counted
 
 
 def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn():

@@ -2,6 +2,7 @@
 
 from tallynet.consensus.messages import Ballot, Log, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.messages.base import AttemptMessage, TallyMessage
 
 
@@ -49,3 +50,4 @@ class CellLogReply(TallyMessage, tag=53):
     nonce: Natural
     promised: Ballot
     newer_log: Log | None
+    status: AcceptorStatus  # `FRESH` also once the sender has recovered that log

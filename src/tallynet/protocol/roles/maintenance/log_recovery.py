@@ -4,10 +4,14 @@ Without it, restoring the holders' disks in turn would erase a committed admissi
 them. The holder reads the other holders' acceptor states, and applies the newest log and the
 highest promise as an `Accept` and a `Prepare`. Their leaders have sent both, so to the consensus
 protocol they are delayed requests.
+
+The recovery ends once the answers must include a holder that remembers each commit. This holder is
+not one of them, nor is another that has yet to recover from a lost disk.
 """
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Accept, Prepare, Request
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -21,10 +25,14 @@ from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 
 
-def build_log_reply(disk: Disk, height: int, request: CellLogRequest) -> CellLogReply:
+def build_log_reply(
+    disk: Disk, height: int, request: CellLogRequest, status: AcceptorStatus
+) -> CellLogReply:
     state = read_acceptor_state(disk, request.subject_height, CELL_LOG)
     newer_log = state.log if state.log.version > request.known_version else None
-    return CellLogReply(height, request.subject_height, request.nonce, state.promised, newer_log)
+    return CellLogReply(
+        height, request.subject_height, request.nonce, state.promised, newer_log, status
+    )
 
 
 class LogRecovery:
@@ -36,6 +44,7 @@ class LogRecovery:
         current_height: int,
         height: int,
         cell: Cell,
+        status: AcceptorStatus,
     ) -> None:
         """`height` is `current_height`, or an aborted attempt of its round."""
         self._index = environment.identity.index
@@ -48,7 +57,7 @@ class LogRecovery:
         self._current_height = current_height
         self._is_aborted = height < current_height
         self._retries = detector.create_retries()
-        self._responders = {self._index}
+        self._responders = {self._index: status}
         self._newest_version = self._read_state().log.version
         self._highest_promise = NO_BALLOT
         self._admissions: Admissions | None = None
@@ -65,9 +74,9 @@ class LogRecovery:
                     self._current_height, self._height, self._nonce, log.version
                 )
                 self._outbox.send_message(holder, request)
-        # An attempt may have been aborted for lack of that majority.
-        has_majority = 2 * len(self._responders) > len(holders) or self._is_aborted
-        if has_majority and not pending and log.version >= self._newest_version:
+        # An attempt may have been aborted for lack of those holders.
+        is_covered = self._covers_every_commit() or self._is_aborted
+        if is_covered and not pending and log.version >= self._newest_version:
             self._admissions = CellState(log.entries).admissions
             if self._highest_promise > self._read_state().promised and not self._is_aborted:
                 self._apply_request(Prepare(self._highest_promise, log.version))
@@ -82,7 +91,7 @@ class LogRecovery:
         is_requested = (reply.subject_height, reply.nonce) == (self._height, self._nonce)
         if not is_requested or self._admissions is not None:
             return
-        self._responders.add(sender)
+        self._responders[sender] = reply.status
         self._highest_promise = max(self._highest_promise, reply.promised)
         if (log := reply.newer_log) is not None and log.version > self._newest_version:
             check_entries(log.entries, self._cell.voters)
@@ -93,6 +102,14 @@ class LogRecovery:
                 self._disk.write_row(key, encode_value(AcceptorState(log.ballot, log)))
             else:
                 self._apply_request(Accept(log.ballot, 0, log.entries))
+
+    def _covers_every_commit(self) -> bool:
+        """Return whether all holders have answered, or one with its state from every majority."""
+        statuses, rule = list(self._responders.values()), self._cell.rule
+        restarted_count = statuses.count(AcceptorStatus.RESTARTED)
+        intact_count = statuses.count(AcceptorStatus.FRESH)
+        intact_count += max(0, restarted_count - rule.rollback_tolerance)
+        return len(statuses) == len(rule.members) or 2 * intact_count >= len(rule.members)
 
     def _apply_request(self, request: Request) -> None:
         self._outbox.send_message(self._index, CellRequest(self._height, request))

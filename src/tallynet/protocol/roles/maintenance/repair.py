@@ -9,6 +9,7 @@ outbound-only peer has no share.
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
@@ -64,6 +65,7 @@ class Repair:
         self._detector = detector
         self._disk = disk
         self._history = history
+        self._freshness = freshness
         self._labels = labels
         self._height_states = height_states
         self._queue = RepairQueue(environment, history, freshness)
@@ -102,7 +104,8 @@ class Repair:
             self._fragment_budget.end_transfer()
 
     def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
-        reply = build_log_reply(self._disk, self._history.height, request)
+        status = self._get_log_status(request.subject_height)
+        reply = build_log_reply(self._disk, self._history.height, request, status)
         self._outbox.send_message(sender, reply)
 
     def handle_log_reply(self, sender: int, reply: CellLogReply) -> None:
@@ -137,11 +140,16 @@ class Repair:
         epoch = history.epoch if height == history.height else history.build_epoch(height)
         job = _Job(height, self._queue.list_assignments(epoch), recovery=None)
         if job.assignments and epoch.round_number > history.last_final_round:
-            cell = job.assignments[0][0]
+            cell, status = job.assignments[0][0], self._get_log_status(height)
             job.recovery = LogRecovery(
-                self._environment, self._detector, self._disk, history.height, height, cell
+                self._environment, self._detector, self._disk, history.height, height, cell, status
             )
         return job
+
+    def _get_log_status(self, height: int) -> AcceptorStatus:
+        if self._has_share and height not in self._queue.rounds:
+            return AcceptorStatus.FRESH
+        return self._freshness.get_acceptor_status(height)
 
     def _advance_job(self, job: _Job) -> None:
         budget, missing = self._fragment_budget, self._list_missing_fragments(job)
