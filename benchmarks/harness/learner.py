@@ -41,7 +41,8 @@ def build_task(workload: Workload) -> Task:
     probe_count = workload.probe_count - workload.averaged_probe_count
     pool = np.arange(1, probe_count + MAX_ROUND_COUNT)
     bridge = build_bridge(workload) if workload.averaged_probe_count else None
-    return Task(pool, workload.class_count, probe_count, rotation_count=1, bridge=bridge)
+    class_names = range(workload.class_count)
+    return Task(pool, None, probe_count, rotation_count=1, class_names=class_names, bridge=bridge)
 
 
 def build_bridge(workload: Workload) -> Bridge:

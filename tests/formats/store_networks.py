@@ -22,6 +22,7 @@ import numpy as np
 import psutil
 
 from tallynet.learning import TrainingLoop
+from tallynet.learning.task import format_task_options
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, TALLYNET_COMMAND, run_command, wait_until
 from tests.formats import learners
 from tests.formats.networks import (
@@ -62,7 +63,8 @@ def run_cell_network(directory):
     network = Network(directory / "cells")
     task = learners.create_feature_task()
     write_roster(roster_path := directory.parent / "roster.csv")
-    options = f"{task.format_init_options()} --holders-per-cell=4 --retained-rounds=7"
+    task_options = format_task_options(task.create_settings())
+    options = f"{task_options} --holders-per-cell=4 --retained-rounds=7"
     create_network(network, f"--roster={roster_path} {options}")
     running, acknowledgements = set(range(PEER_COUNT)), []
 

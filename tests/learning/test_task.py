@@ -29,7 +29,7 @@ def test_digest_covers_every_field_but_not_the_memory_layout():
 
 
 def test_equal_values_of_other_types_have_one_digest():
-    pool = np.arange(6).reshape(3, 2)
+    pool = np.arange(6, dtype=np.int64).reshape(3, 2)
     integer_tasks = [
         Task(pool.astype(np.int32), 2, 3, 0, ("ant", "bee")),
         Task(pool, np.int64(2), np.int32(3), np.uint8(0), np.array(["ant", "bee"])),
@@ -56,8 +56,13 @@ def test_digests_of_format_1_still_identify_their_task():
         assert not replace(task, class_count=3).has_digest(digest)
 
 
+def test_new_network_needs_class_names():
+    with pytest.raises(ValueError, match=r"class_names is empty.*range\(3\)"):
+        Task(np.arange(5), class_count=3).format_init_options()
+
+
 def test_bridge_adds_averaged_probes_and_the_classes_of_its_values():
-    task = Task(np.arange(5), class_count=2, probe_count=5, bridge=Bridge(ARCHITECTURE))
+    task = Task(np.arange(5), class_names=range(2), bridge=Bridge(ARCHITECTURE))
     assert task.format_init_options().startswith("--probes 17 --classes 255 --averaged-probes 12 ")
 
 

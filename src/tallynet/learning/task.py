@@ -48,14 +48,17 @@ class BaseTask(abc.ABC):
 
     def format_init_options(self) -> str:
         """Return the options of `tallynet cluster init` that create a network for this task."""
-        settings = self.create_settings()
-        options = f"--probes {settings.probe_count} --classes {settings.class_count}"
-        if self.bridge:
-            options += f" --averaged-probes {settings.averaged_probe_count}"
-        options += f" --task-digest {settings.task_digest}"
-        if self.minimum_label_votes > 1:
-            options += f" --minimum-label-votes {self.minimum_label_votes}"
-        return options
+        return format_task_options(self.create_settings())
+
+
+def format_task_options(settings: Settings) -> str:
+    options = f"--probes {settings.probe_count} --classes {settings.class_count}"
+    if settings.averaged_probe_count:
+        options += f" --averaged-probes {settings.averaged_probe_count}"
+    options += f" --task-digest {settings.task_digest}"
+    if settings.minimum_label_votes > 1:
+        options += f" --minimum-label-votes {settings.minimum_label_votes}"
+    return options
 
 
 def check_bridge_size(bridge: Bridge | None, probe_count: int) -> None:
@@ -130,6 +133,16 @@ class Task(BaseTask):
             column_names=column_names or get_column_names(probe_pool),
             minimum_label_votes=_convert_count("minimum_label_votes", minimum_label_votes, 1),
         )
+
+    def format_init_options(self) -> str:
+        """A task without `class_names` serves only the networks that already have its digest."""
+        if not self.class_names:
+            raise ValueError(
+                "class_names is empty, so two peers could give one class different indices; a new "
+                "network needs Task(probes, class_names=...), with every value that a target can "
+                f"have, such as range({self.class_count}) if the data sets share those numbers"
+            )
+        return super().format_init_options()
 
     def encode_targets(self, targets: ArrayLike) -> Array:
         """Return the class index of each name in `targets`."""

@@ -20,7 +20,7 @@ from tallynet.learning.bridge import Mergeable
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array, Learner, RoundLabels, ScheduledLearner, Stateful
-from tallynet.learning.task import BaseTask, Task
+from tallynet.learning.task import BaseTask, Task, format_task_options
 from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
@@ -320,7 +320,7 @@ def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
             f"the peer's network has another task ({status.probe_count} probes, "
             f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
             f"task digest {status.task_digest or 'unset'}); "
-            f"this task needs a network created with {task.format_init_options()}"
+            f"this task needs a network created with {format_task_options(settings)}"
         )
     if status.minimum_label_votes < task.minimum_label_votes:
         _logger.warning(
