@@ -47,6 +47,7 @@ class MembershipAgent:
         self._detector = detector
         self._verifier = verifier
         self._history = history
+        self._start_time = self._clock.now
         self._joining: dict[int, _JoiningProcess] = {}
         self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
         self._removal_reply: RemovalReply | None = None
@@ -139,9 +140,9 @@ class MembershipAgent:
 
     def _request_join(self) -> None:
         identity, layout = self._identity, self._history.epoch.layout
-        contact = self._detector.select_peer(
-            layout.iterate_sources(identity.index, self._clock.now)
-        )
+        # A new contact restarts `membership_delay_seconds`, so the first one has a whole period.
+        process_age = self._clock.now - self._start_time
+        contact = self._detector.select_peer(layout.iterate_sources(identity.index, process_age))
         if contact is not None and self._retries.should_transmit(None, contact):
             request = JoinRequest(self._history.height, identity.certificate, identity.nonce)
             self._outbox.send_message(contact, request)
