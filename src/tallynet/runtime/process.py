@@ -1,5 +1,6 @@
 """The entry point of a peer process."""
 
+import gc
 import os
 from pathlib import Path
 
@@ -17,6 +18,10 @@ def run_peer(directory: Path) -> None:
     Raises `OperatorError` if it cannot start, and `SystemExit` after logging an internal error.
     """
     os.environ.update(_IMPORT_ENVIRONMENT)
+    # Modules live until the process ends, so no collection needs to traverse them.
+    gc.disable()
     from tallynet.runtime.service import serve_peer
 
+    gc.freeze()
+    gc.enable()
     serve_peer(directory)
