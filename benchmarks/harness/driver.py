@@ -188,7 +188,8 @@ class Driver:
         await asyncio.sleep(SETTLE_SECONDS)
         await self._sleep_until(self._schedule.get_start_time(last_round + 1) - PREPARATION_SECONDS)
         await self._record_usage(max(self._rounds, default=0))
-        await self._injector.undo_temporary_faults()
+        if not await self._run_all([self._injector.undo_temporary_faults()], time_limit):
+            return  # the checker reports the missing reads
         for learner in self._processes.learners.values():
             self._processes.kill_process(learner)
         peers = sorted(self._injector.find_unaffected_peers())

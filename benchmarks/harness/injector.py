@@ -7,6 +7,8 @@ import json
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from benchmarks.harness.client import Client
@@ -121,6 +123,8 @@ class FaultInjector:
                 await self._pause_peers(fault, peers)
             case "kill_learner":
                 await self._restart_learners(peers)
+            case "replace_disks":
+                await self._replace_disks(fault, peers)
             case "join":
                 await asyncio.gather(*map(self._join_peer, peers))
             case "remove":
@@ -201,6 +205,14 @@ class FaultInjector:
                 self._processes.kill_process(learner)
                 await self._processes.wait_for_exit(learner)
                 self._processes.start_process(learner)
+
+    async def _replace_disks(self, fault: Fault, peers: list[int]) -> None:
+        async def check_status(peer: int) -> bool:
+            return (await self._read_status(peer)).get("first_missing_round", 0) is None
+
+        for peer in peers:
+            await self._kill_peers(replace(fault, action="wipe", duration_seconds=0), [peer])
+            await self._processes.retry_until(peer, partial(check_status, peer))
 
     async def _join_peer(self, peer: int) -> None:
         async def check_status() -> bool:

@@ -34,6 +34,7 @@ class Fault:
     | --- | --- |
     | `kill` | SIGKILL, then a restart |
     | `wipe`, `rollback` | The same, with `state/` deleted or as it was two rounds earlier |
+    | `replace_disks` | A `wipe` of each in turn, once the last one's status says that is safe |
     | `pause` | SIGSTOP |
     | `partition` | Packets between them and all other peers are lost; it needs the emulator |
     | `kill_proposer`, `kill_cell_leader` | `kill` of the peer that has this role now |

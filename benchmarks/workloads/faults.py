@@ -175,6 +175,16 @@ def build_carry_over(peer_count: int, seed: int) -> Workload:
     )
 
 
+def build_repair(peer_count: int, seed: int) -> Workload:
+    """Every disk is replaced in turn, so the tallies can be read only from repaired fragments.
+
+    Each disk can take a minute, and `--time-limit` must cover all of them.
+    """
+    fault = Fault(2, "replace_disks", shuffle_peers(peer_count, seed), ALL)
+    votes = sampled.build_sparse_votes(seed)
+    return replace(_build_close(peer_count, seed, 2, [fault]), generate_votes=votes)
+
+
 def build_cohort_lost(peer_count: int, seed: int) -> Workload:
     """One cohort of 30% is lost for good in round 2. The tally of round 1 must stay readable."""
     lost = range(peer_count * 3 // 10)

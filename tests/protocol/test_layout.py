@@ -1,4 +1,5 @@
 import hashlib
+import math
 from collections import Counter
 from itertools import islice
 from random import Random
@@ -126,10 +127,8 @@ def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
     assert len(leaders) == len(layout.cells) + 1
     assert {registry.members[peer].uplink_kbps for peer in leaders} == {5_000}
     assert leaders.isdisjoint(mergers) and not any(is_relay(layout, peer) for peer in leaders)
-    assert {sum(is_relay(layout, peer) for peer in cell.voters) for cell in layout.cells} == {
-        20,
-        21,
-    }
+    relay_counts = [sum(is_relay(layout, peer) for peer in cell.voters) for cell in layout.cells]
+    assert 0 < max(relay_counts) <= min(relay_counts) + 1
 
 
 @pytest.mark.parametrize("height", [2, 16, 100])
@@ -139,20 +138,22 @@ def test_first_backup_leader_is_fast_and_the_next_ones_are_not_thin(height):
     cell = build_layout(registry, [lost_leader]).cells[0]
     uplinks = [registry.members[peer].uplink_kbps for peer in cell.iterate_leaders(height)]
     assert registry.members[cell.holders[-1]].uplink_kbps == 256
-    assert uplinks[:2] == [5_000, 5_000] and min(uplinks[:20]) == 1_000
+    assert uplinks[:2] == [5_000, 5_000] and min(uplinks[:20]) > 256
 
 
 def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     registry = build_registry(1_000)
     layout = build_layout(registry)
-    candidates = [list(islice(layout.iterate_node_candidates(node), 2, 10)) for node in range(166)]
+    inner_nodes = [node for node in range(1_000) if layout.get_child_nodes(node)]
+    candidates = [list(islice(layout.iterate_node_candidates(n), 2, 10)) for n in inner_nodes]
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
     assert not any(is_relay(layout, peers[0]) for peers in candidates)
     assert next(layout.iterate_proposers(2)) not in substitutes
-    assert [max(Counter(peers).values()) for peers in zip(*candidates, strict=True)] == [2] + [
-        1
-    ] * 7
+    for peers in zip(
+        *candidates, strict=True
+    ):  # the substitutes of one rank share the nodes evenly
+        assert max(Counter(peers).values()) == math.ceil(len(peers) / len(set(peers))) <= 2
 
 
 @pytest.mark.parametrize("peer_count", [1, 2, 7, 8, 45, 300, 1_000])

@@ -1,17 +1,13 @@
 """Protocol bugs, each as a patch to the source of one or more production functions."""
 
-import contextlib
-import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
-from types import CodeType
 
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.quorum import QuorumRule
+from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.retries import Retries
-from tallynet.protocol.placement.layout import build_layout
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -23,13 +19,8 @@ from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.tallying.task_output import combine_inputs
 from tallynet.simulation.scenario import Fault, Scenario
-
-
-@dataclass(frozen=True)
-class Patch:
-    function: Callable[..., object]
-    old_text: str
-    new_text: str
+from tallynet.tally.codec import VectorCodec
+from tests.simulation.patches import Patch
 
 
 @dataclass(frozen=True)
@@ -48,6 +39,16 @@ def is_split_history(scenario: Scenario) -> bool:
 def has_slow_disks(scenario: Scenario) -> bool:
     is_small = 3 <= len(scenario.genesis.members) <= 5
     return is_small and scenario.max_sync_seconds >= 100 * scenario.max_latency_seconds
+
+
+def is_small_and_calm(scenario: Scenario) -> bool:
+    is_small = 2 <= len(scenario.genesis.members) <= 4 and scenario.max_latency_seconds == 0.02
+    return is_small and scenario.is_fault_free
+
+
+def has_late_votes(scenario: Scenario) -> bool:
+    is_timeout_short = scenario.genesis.settings.straggler_timeout_seconds < 5
+    return is_timeout_short and scenario.workload.max_vote_delay_seconds > 5
 
 
 def has_duels(scenario: Scenario) -> bool:
@@ -97,7 +98,13 @@ SEEDED_BUGS = {
     ),
     "vote_is_admitted_with_too_few_fragments": SeededBug(
         {"durability"},
-        [Patch(DispersalTracker._check_vote, "required_fragment_count", "slice_count")],
+        [
+            Patch(
+                DispersalTracker._check_vote,
+                ">= self._cell.required_fragment_count:",
+                ">= self._cell.slice_count:",
+            )
+        ],
     ),
     "vote_is_admitted_after_close": SeededBug(
         {"durability", *_FORK_CHECKS},
@@ -109,6 +116,7 @@ SEEDED_BUGS = {
                 "proposed.is_closed and not self._tracker.durable.keys() - proposed.admissions:",
             ),
         ],
+        has_late_votes,
     ),
     "other_vector_is_acknowledged": SeededBug(
         {"one_admission", "durability"},
@@ -126,17 +134,24 @@ SEEDED_BUGS = {
     ),
     "averaged_probes_take_the_plurality": SeededBug(
         {"exact_tally"},
-        [Patch(combine_inputs, "settings.first_averaged_probe", "None")],
+        [Patch(combine_inputs, "= (settings.first_averaged_probe, ", "= (None, ")],
         lambda scenario: scenario.genesis.settings.averaged_probe_count > 0,
     ),
     "minimum_label_votes_is_one_too_low": SeededBug(
         {"exact_tally"},
-        [Patch(combine_inputs, "settings.minimum_label_votes", "2")],
+        [Patch(combine_inputs, ", settings.minimum_label_votes)", ", 2)")],
         lambda scenario: scenario.genesis.settings.minimum_label_votes == 3,
     ),
     "quorum_is_one_too_low": SeededBug(
         {"quorum"},
-        [Patch(Registry.compute_quorum, "quorum_percent)", "quorum_percent) - 1 or 1")],
+        [
+            Patch(
+                Registry.compute_quorum,
+                ", settings.quorum_percent)",
+                ", settings.quorum_percent) - 1 or 1",
+            )
+        ],
+        has_late_votes,
     ),
     "cohort_minimum_is_ignored": SeededBug(
         {"quorum"},
@@ -208,39 +223,30 @@ SEEDED_BUGS = {
         ],
         has_duels,
     ),
+    "compressor_loses_the_last_probe": SeededBug(
+        {"exact_tally", "liveness"},
+        [
+            Patch(
+                VectorCodec._encode_parts,
+                "= encode_delta(vector, labels, order,",
+                "= encode_delta(np.append(vector[:-1], np.int32(0)), labels, order,",
+            )
+        ],
+        lambda scenario: scenario.genesis.settings.probe_count > 100,
+    ),
+    "each_ping_is_returned": SeededBug(
+        {"budget"},
+        [
+            Patch(
+                FailureDetector.handle_ping,
+                "self._outbox.send_message(sender, Pong(",
+                "self.send_ping(sender); self._outbox.send_message(sender, Pong(",
+            )
+        ],
+        is_small_and_calm,
+    ),
     "requests_are_never_repeated": SeededBug(
         {"liveness"},
         [Patch(Retries.should_transmit, "self._clock.now < entry.repeat_time:", "True:")],
     ),
 }
-
-
-@contextlib.contextmanager
-def apply_patches(patches: list[Patch]) -> Iterator[None]:
-    """Replace each function's code object, so that every reference to the function is affected."""
-    original_codes = [patch.function.__code__ for patch in patches]
-    try:
-        for patch in patches:
-            patch.function.__code__ = _compile_patch(patch)
-        build_layout.cache_clear()  # a layout contains quorum sizes
-        yield
-    finally:
-        for patch, code in zip(patches, original_codes, strict=True):
-            patch.function.__code__ = code
-        build_layout.cache_clear()
-
-
-def _compile_patch(patch: Patch) -> CodeType:
-    code, source = patch.function.__code__, inspect.getsource(patch.function)
-    assert source.count(patch.old_text) == 1, f"{code.co_qualname} has changed; update its patch"
-    module_source = Path(code.co_filename).read_text()
-    module_source = module_source.replace(source, source.replace(patch.old_text, patch.new_text))
-    codes = _iterate_codes(compile(module_source, code.co_filename, "exec"))
-    return next(other for other in codes if other.co_qualname == code.co_qualname)
-
-
-def _iterate_codes(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _iterate_codes(constant)

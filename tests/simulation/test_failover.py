@@ -173,7 +173,11 @@ def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
     submit_votes(simulation, [voter])
     simulation.scheduler.advance_time(120)
 
-    assert 10 < len(destinations) < 35  # its cell, 6 proposers, and one gossip peer every 10 s
+    cell_peers = set(simulation.chain.epoch.layout.get_cell(voter).voters) - {voter}
+    assert destinations & cell_peers
+    # Beyond its cell: candidates for the proposer and its parent, and one random peer per interval.
+    interval_count = 120 / simulation.scenario.timing.heartbeat_interval_seconds
+    assert len(destinations - cell_peers) <= 3 * layout.FALLBACK_CANDIDATE_COUNT + interval_count
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():

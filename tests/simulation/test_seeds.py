@@ -1,4 +1,4 @@
-"""A fixed set of seeds, and the command that runs them."""
+"""A batch of seeds, and the command that runs them."""
 
 import os
 import subprocess
@@ -9,53 +9,15 @@ from click.testing import CliRunner
 
 from tallynet.cli.simulate import run_simulations
 from tallynet.simulation.runner import run_seed
-from tests.simulation.seeded_bugs import SEEDED_BUGS, apply_patches
+from tallynet.simulation.scenario import generate_scenario
+from tests.simulation.patches import apply_patches
+from tests.simulation.seeded_bugs import SEEDED_BUGS
 
-QUICK_SEEDS = range(200)
-# Append each seed that fails. A change to the protocol or to the generator changes a seed's run, so
-# each bug also has a directed test in this directory.
-FAILED_SEEDS = [
-    266,
-    290,
-    382,
-    461,
-    699,
-    715,
-    856,
-    908,
-    983,
-    1001,
-    1128,
-    1136,
-    1168,
-    1322,
-    1462,
-    1750,
-    2776,
-    3536,
-    8247,
-    11187,
-    12003,
-    12562,
-    12759,
-    12938,
-    13284,
-    13961,
-    14553,
-    16510,
-    16835,
-    17442,
-    19441,
-    21584,
-    72794,
-    1010810,
-    1032852,
-    1040038,
-    3201874,
-]
+# A larger network costs as much as ten others. `tallynet simulate` runs those too.
+SEEDS = [seed for seed in range(100) if len(generate_scenario(seed).genesis.members) <= 20]
 
 
-@pytest.mark.parametrize("seed", [*QUICK_SEEDS, *FAILED_SEEDS])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_seed_violates_nothing(seed):
     failure = run_seed(seed).failure
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"

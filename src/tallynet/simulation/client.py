@@ -80,8 +80,14 @@ class Client:
         return ", ".join(f"{poll.func.__name__} of round {poll.args[0]}" for poll in polls)
 
     def _generate_vote(self) -> Vote:
-        classes = range(-1, self._settings.class_count)
-        return _build_vote(self._random.choices(classes, k=self._settings.probe_count))
+        """Where a peer agrees with the others, it abstains on its own fifth of the probes."""
+        random, class_count = self._random, self._settings.class_count
+        probability = self.node.environment.scenario.agreement_probability
+        values = random.choices(range(-1, class_count), k=self._settings.probe_count)
+        for probe in range(len(values)) if probability else ():
+            if random.random() < probability:
+                values[probe] = probe % 37 % class_count if probe % 5 != self.node.index % 5 else -1
+        return _build_vote(values)
 
     def _add_request(self, request: _Request, timeout: float) -> None:
         if self.node.process is not None:

@@ -9,24 +9,12 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.cell_log import (
-    CellAdopt,
-    CellAppend,
-    CellClosed,
-    CellReply,
-    CellRequest,
-)
 from tallynet.protocol.messages.dispersal import (
     Admission,
-    CarryReply,
-    Receipts,
     StoreFragments,
-    Upload,
 )
-from tallynet.protocol.messages.history import Decided, FreshnessReply, HistoryPage
-from tallynet.protocol.messages.relay import RelayReply, RelayRequest
-from tallynet.protocol.messages.reports import CloseRequest
-from tallynet.protocol.messages.tallying import RestoreRequest, TaskResult
+from tallynet.protocol.messages.frames import MESSAGE_TYPES
+from tallynet.protocol.messages.history import Decided
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
@@ -36,18 +24,12 @@ from tallynet.simulation.scenario import Fault, LinkFaults, build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
-_MESSAGE_TYPES: list[type] = [
-    *(Admission, CarryReply, CellClosed, CellReply),
-    *(CellAppend, Decided, CloseRequest, HistoryPage),
-    *(Receipts, RelayReply, RelayRequest, RestoreRequest),
-    *(StoreFragments, TaskResult, Upload, FreshnessReply),
-    *(CellRequest, CellAdopt),
-]
-_TRIGGERS: list[type | Table] = [*_MESSAGE_TYPES, *Table]
+_TRIGGERS: list[type | Table] = [*MESSAGE_TYPES, *Table]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
 _MAX_SNAPSHOT_COUNT = 6  # for each node
 _MAX_JOIN_COUNT = 4
+_MAX_PARTIAL_PEER_COUNT = 12
 
 
 class FaultInjector:
@@ -65,6 +47,7 @@ class FaultInjector:
         self._injectors: dict[Fault, Callable[[Node], object]] = {
             Fault.CRASH: self._crash_node,
             Fault.CRASH_GROUP: lambda node: self._crash_nodes(self._draw_group(node)),
+            Fault.SILENT_DEPARTURE: self._remove_power,
             Fault.RESTART_ALL: lambda _: self._crash_nodes(simulation.nodes),
             Fault.PAUSE: self._pause_node,
             Fault.STALL_DISK: self._stall_disk,
@@ -73,6 +56,7 @@ class FaultInjector:
             Fault.ISOLATE: lambda node: self._cut_off([node.index], self._draw_duration()),
             Fault.PARTITION: lambda n: self._cut_off(self._draw_group(n), self._draw_duration()),
             Fault.FLAPPING_PARTITION: self._flap_partition,
+            Fault.PARTIAL_LINKS: self._cut_some_links,
             Fault.DUEL: self._start_duel,
             Fault.SPLIT_HISTORY: self._split_history,
             Fault.MESSAGE_TYPE_LOSS: self._lose_message_type,
@@ -196,6 +180,12 @@ class FaultInjector:
                 if self._random.random() < 0.5:  # its frames in transit are lost too
                     self._cut_off([peer], self._scenario.max_latency_seconds)
 
+    def _remove_power(self, node: Node) -> None:
+        """The connections stay open at the other ends, and no packet is answered."""
+        if node.process is not None:
+            self._simulation.network.transports[node.index].is_silent = True
+            self._crash_node(node)
+
     def _pause_node(self, node: Node) -> None:
         if node.process is not None:
             node.process.pause()
@@ -263,6 +253,15 @@ class FaultInjector:
         for cycle in range(1 + min(10, int(self._draw_duration() / period))):
             self._call_later(cycle * period, partial(self._cut_off, group, period / 2))
 
+    def _cut_some_links(self, node: Node) -> None:
+        """Each peer of a group reaches only its own random part of the network."""
+        peers, duration = list(self._simulation.nodes), self._draw_duration()
+        for peer in self._draw_group(node)[:_MAX_PARTIAL_PEER_COUNT]:
+            others = self._random.sample(peers, self._random.randint(1, len(peers)))
+            cut = Cut(PeerSet.from_indices([peer]), PeerSet.from_indices(others))
+            self._simulation.network.cuts.append(cut)
+            self._schedule_cut(cut, duration)
+
     def _start_duel(self, node: Node) -> None:
         """Separate the first candidates for a role from each other, and from some other peers."""
         epoch = self._simulation.chain.epoch
@@ -292,7 +291,7 @@ class FaultInjector:
             frame[0] = replace(message, fragments=[first._replace(data=CORRUPT_FRAGMENT), *others])
 
     def _lose_message_type(self, _: Node) -> None:
-        message_type, network = self._random.choice(_MESSAGE_TYPES), self._simulation.network
+        message_type, network = self._random.choice(MESSAGE_TYPES), self._simulation.network
         self._simulation.hooks.add_note(f"each {message_type.__name__} is lost")
         network.lost_types.add(message_type)
         self._call_later(self._draw_duration(), partial(network.lost_types.discard, message_type))

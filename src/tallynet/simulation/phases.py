@@ -1,9 +1,12 @@
 """The course of one run: faults, then progress with a bare quorum, then recovery of all peers."""
 
+import math
+from collections.abc import Callable
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.records.decision import Abort
 from tallynet.simulation.bounds import FaultBounds
+from tallynet.simulation.budgets import enforce_budgets
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.scenario import DiskModel, Workload
@@ -13,8 +16,10 @@ from tallynet.simulation.violation import ViolationError
 
 # Virtual seconds. A round may need an abort, a carry-over (60 s) and a straggler timeout (30 s).
 ROUND_TIMEOUT_SECONDS = 150.0
+FAULT_FREE_ROUND_SECONDS = 30.0
 CATCH_UP_TIMEOUT_SECONDS = 90.0
 READ_TIMEOUT_SECONDS = 60.0
+MAX_ABORT_COUNT = 8  # in each phase after the last fault; joins, removals and wipes each cause one
 _UNCHECKED_RECOVERY_SECONDS = 30.0
 _TALLY_READ_COUNT = 3
 
@@ -35,16 +40,20 @@ class Phases:
         if self._scenario.is_maintenance:
             Maintenance(simulation).run_scenario()
         elif self._scenario.is_fault_free:
-            self._run_without_faults()
-            self._run_recovery_phase()
+            self._run_phase(self._run_without_faults, max_abort_count=0)
+            self._run_phase(self._run_recovery_phase, max_abort_count=0)
         elif self._scenario.disk_model is DiskModel.UNLIMITED_WIPES:
-            self._run_safety_phase()
+            self._run_phase(self._run_safety_phase, max_abort_count=math.inf)
             simulation.start_peers(simulation.nodes)
             simulation.scheduler.advance_time(_UNCHECKED_RECOVERY_SECONDS)
         else:
-            self._run_safety_phase()
-            self._run_liveness_phase()
-            self._run_recovery_phase()
+            self._run_phase(self._run_safety_phase, max_abort_count=math.inf)
+            self._run_phase(self._run_liveness_phase, MAX_ABORT_COUNT)
+            self._run_phase(self._run_recovery_phase, MAX_ABORT_COUNT)
+
+    def _run_phase(self, run_phase: Callable[[], None], max_abort_count: float) -> None:
+        with enforce_budgets(self._simulation, max_abort_count):
+            run_phase()
 
     def _run_without_faults(self) -> None:
         simulation = self._simulation
@@ -52,13 +61,10 @@ class Phases:
         self._traffic.start_voting(self._scenario.round_count, self._scenario.workload)
         self._traffic.start_random_requests()
         for round_number in range(1, self._scenario.round_count + 1):
-            final_round = simulation.wait_for_round(round_number, ROUND_TIMEOUT_SECONDS)
+            final_round = simulation.wait_for_round(round_number, FAULT_FREE_ROUND_SECONDS)
             if len(final_round.counted) < len(simulation.nodes):
                 raise ViolationError("fault_free", f"a vote is missing in {final_round.decision}")
         self._traffic.stop_random_requests()
-        for decision in simulation.chain.decisions:
-            if isinstance(decision.outcome, Abort):
-                raise ViolationError("fault_free", f"an attempt is aborted: {decision}")
         if simulation.count_marks()[Mark.MESSAGE_REFUSED]:
             raise ViolationError("fault_free", "a peer has refused a message for its sender's role")
 

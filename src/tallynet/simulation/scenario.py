@@ -1,8 +1,9 @@
 """Everything that a run depends on, and its derivation from a seed."""
 
+import contextlib
 import enum
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, fields, replace
 from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -10,7 +11,7 @@ from msgspec import structs
 
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.simulation.link import UNLIMITED_LINK, LinkClass
+from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK, LinkClass
 
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
@@ -23,11 +24,13 @@ _PEER_COUNT_SHARES = {
     (31, 80): 2.7,
     (81, 300): 0.3,
 }
+_LINK_MIXES = ((UNLIMITED_LINK,), MOBILE_LINKS, (LinkClass(1, 128, 512, 150), *MOBILE_LINKS))
 
 
 class Fault(enum.Enum):
     CRASH = enum.auto()
     CRASH_GROUP = enum.auto()
+    SILENT_DEPARTURE = enum.auto()
     RESTART_ALL = enum.auto()
     PAUSE = enum.auto()
     STALL_DISK = enum.auto()
@@ -36,6 +39,7 @@ class Fault(enum.Enum):
     ISOLATE = enum.auto()
     PARTITION = enum.auto()
     FLAPPING_PARTITION = enum.auto()
+    PARTIAL_LINKS = enum.auto()
     DUEL = enum.auto()
     SPLIT_HISTORY = enum.auto()
     MESSAGE_TYPE_LOSS = enum.auto()
@@ -49,7 +53,13 @@ class Fault(enum.Enum):
 
 
 # After these, a peer can be from before the fork, and may rightly follow the diverged peer.
-_EXCLUDED_BY_DIVERGENCE = {Fault.WIPE, Fault.ROLLBACK, Fault.SPLIT_HISTORY, Fault.JOIN}
+_EXCLUDED_BY_DIVERGENCE = {
+    Fault.WIPE,
+    Fault.ROLLBACK,
+    Fault.SPLIT_HISTORY,
+    Fault.JOIN,
+    Fault.DAMAGE,
+}
 _INDEPENDENT_FAULTS = [
     fault for fault in Fault if fault not in (Fault.DIVERGENCE, Fault.CORRUPTION, Fault.DAMAGE)
 ]
@@ -103,6 +113,7 @@ class Scenario:
     max_clock_drift: float = 0.0
     is_encoded: bool = True  # whether messages pass through the wire format
     failure_report_probability: float = 1.0  # that an undeliverable frame is reported to its sender
+    agreement_probability: float = 0.0  # that a vote has a probe's usual class, not a random one
     workload: Workload = Workload()
     # The safety phase ends at whichever of the two limits comes first.
     round_count: int = 3
@@ -132,27 +143,25 @@ def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
 
 
 def generate_scenario(seed: int) -> Scenario:
-    """Changing this function changes the run of every recorded seed."""
     random = Random(f"scenario {seed}")
     (size_range,) = random.choices(list(_PEER_COUNT_SHARES), list(_PEER_COUNT_SHARES.values()))
     peer_count = random.randint(*size_range)
-    settings = _generate_settings(random, peer_count)
-    if seed % 10 == 4:  # No recorded seed ends in 4. A separate generator keeps the other draws.
-        averaged_count = Random(f"averaging {seed}").randint(1, settings.probe_count)
-        settings = structs.replace(settings, averaged_probe_count=averaged_count)
-    if seed % 4 == 0:
-        minimum_votes = Random(f"minimum {seed}").randint(2, 3)
-        settings = structs.replace(settings, minimum_label_votes=minimum_votes)
+    links = tuple(random.choices(random.choice(_LINK_MIXES), k=peer_count))
     scenario = Scenario(
         seed=seed,
-        genesis=build_genesis(settings, _generate_members(random, peer_count)),
+        genesis=build_genesis(
+            _generate_settings(random, peer_count), _generate_members(random, links)
+        ),
+        links=links,
+        packet_loss_rate=random.choice([0, 0, 0.005, 0.02]),
         max_latency_seconds=random.choice([0.001, 0.02, 0.1, 0.3]),
         max_sync_seconds=random.choice([0.001, 0.02, 0.2]),
         cpu_scale=random.choice([0, 1, 30]),
         is_encoded=random.random() < 0.5,
+        agreement_probability=random.choice([0, 0.7, 0.97]),
         round_count=random.randint(2, 6 if peer_count <= 30 else 3),
     )
-    if seed % 20 == 14 and 3 <= peer_count <= 30:
+    if random.random() < 0.05 and 3 <= peer_count <= 30:
         return _convert_to_maintenance(scenario)
     if random.random() < 0.06:  # no faults, and a straggler timeout that no latency reaches
         settings = structs.replace(scenario.genesis.settings, straggler_timeout_seconds=30.0)
@@ -169,20 +178,17 @@ def generate_scenario(seed: int) -> Scenario:
         weights = {Fault.SPLIT_HISTORY: 1.0}
         return replace(scenario, fault_weights=weights, fault_interval_seconds=0.5)
     scenario = _add_faults(random, scenario)
+    weights = dict(scenario.fault_weights)
     if random.random() < 0.06:
-        weights = {**scenario.fault_weights, Fault.WIPE: 3.0}
+        weights[Fault.WIPE] = 3.0
         return replace(scenario, fault_weights=weights, disk_model=DiskModel.UNLIMITED_WIPES)
-    if seed % 5 == 3:
-        weights = {**scenario.fault_weights, Fault.CORRUPTION: 3.0}
-        scenario = replace(scenario, fault_weights=weights)
-    if seed % 10 == 6:
-        scenario = replace(scenario, fault_weights={**scenario.fault_weights, Fault.DAMAGE: 3.0})
-    if seed % 2 and _EXCLUDED_BY_DIVERGENCE.isdisjoint(scenario.fault_weights):
-        weights = {**scenario.fault_weights, Fault.DIVERGENCE: 2.0}
-        scenario = replace(scenario, fault_weights=weights)
-    if random.random() < 0.15:
-        return replace(scenario, chunk_seconds=random.choice([0.5, 2.0]))
-    return scenario
+    if (draw := random.random()) < 0.3:
+        weights[Fault.CORRUPTION if draw < 0.2 else Fault.DAMAGE] = 3.0
+    if random.random() < 0.5 and _EXCLUDED_BY_DIVERGENCE.isdisjoint(weights):
+        weights[Fault.DIVERGENCE] = 2.0
+    is_delayed = random.random() < 0.15 and scenario.genesis.settings.probe_count <= 16
+    chunk_seconds = random.choice([0.5, 2.0]) * is_delayed
+    return replace(scenario, fault_weights=weights, chunk_seconds=chunk_seconds)
 
 
 def _convert_to_maintenance(scenario: Scenario) -> Scenario:
@@ -203,9 +209,16 @@ def _convert_to_maintenance(scenario: Scenario) -> Scenario:
 
 def _generate_settings(random: Random, peer_count: int) -> Settings:
     cell_sizes = [1, 2, 3, 3, 4, 5, 5, 7, 12, 96] if peer_count <= 30 else [3, 5, 8, 12, 24]
+    probe_count, class_count = random.choice([1, 2, 5, 9, 16]), random.choice([2, 3, 7])
+    if random.random() < 0.2 and peer_count <= 12:
+        # Slices of these sizes are compressed, and the fragments of the largest are paced.
+        probe_count = random.choice([300, 300, 2_000, 8_000 if peer_count <= 5 else 2_000])
+        class_count = random.choice([7, 300, 32_000, 32_000])
     return Settings(
-        probe_count=random.choice([1, 2, 5, 9, 16]),
-        class_count=random.choice([2, 3, 7]),
+        probe_count=probe_count,
+        class_count=class_count,
+        averaged_probe_count=random.randint(1, probe_count) if random.random() < 0.1 else 0,
+        minimum_label_votes=random.choice([1] * 6 + [2, 3]),
         straggler_timeout_seconds=random.choice([3.0, 8.0, 30.0]),
         quorum_percent=random.choice([60] * 8 + [75, 100]),
         cohort_minimum_percent=random.choice([0] * 6 + [30, 60]),
@@ -214,23 +227,33 @@ def _generate_settings(random: Random, peer_count: int) -> Settings:
         merge_radix=random.choice([2, 2, 3, 32]),
         gather_radix=random.choice([2, 3, 64]),
         relay_fanout=random.choice([2, 3, 6]),
-        relay_chunk_bytes=random.choice([64, 8_000]),
+        relay_chunk_bytes=random.choice([max(64, probe_count // 2), 8_000]),
     )
 
 
-def _generate_members(random: Random, peer_count: int) -> tuple[Member, ...]:
-    uplinks = random.choice([[0], [0, 256, 1_000, 20_000], [128, 256, 256, 5_000]])
+def _generate_members(random: Random, links: Sequence[LinkClass]) -> tuple[Member, ...]:
+    """The link hints are absent, unrelated to the links, or exact."""
+    wrong_rates = random.choice([[0], [0, 256, 1_000, 20_000], [128, 256, 256, 5_000], []])
     cohorts = random.choice([[""], ["en", "es"], ["en", "en", "es", "hi"]])
-    outbound_only_share = random.choice([0] * 7 + [0.25])
+    outbound_only_share = random.choice([0] * 6 + [0.25, 0.6])
     return tuple(
         build_member(
             index,
-            random.choice(uplinks),
+            random.choice(wrong_rates or [min(link.uplink_kbps, 1_000_000)]),
             random.choice(cohorts),
             accepts_inbound=index < 3 or random.random() >= outbound_only_share,
         )
-        for index in range(peer_count)
+        for index, link in enumerate(links)
     )
+
+
+def _scale_timers(random: Random, timing: Timing) -> Timing:
+    """Shorten or lengthen each timer, as far as the orderings that `Timing` requires allow."""
+    for item in random.sample(fields(timing), len(fields(timing))):
+        value = getattr(timing, item.name) * random.choice([0.6, 1, 1.3])
+        with contextlib.suppress(ValueError):
+            timing = replace(timing, **{item.name: value})
+    return timing
 
 
 def _add_faults(random: Random, scenario: Scenario) -> Scenario:
@@ -250,7 +273,6 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
         membership_delay_seconds=random.choice([5, 60]),
         repair_delay_seconds=random.choice([5, 600]),
         repair_interval_seconds=random.choice([0.5, 2]),
-        # The links have no rate, so a measurement ends the roles of thin peers.
         measurement_interval_seconds=random.choice([0, 0, 20, 3_600]),
     )
     workload = Workload(
@@ -261,7 +283,7 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
     )
     return replace(
         scenario,
-        timing=timing,
+        timing=_scale_timers(random, timing) if random.random() < 0.3 else timing,
         max_clock_drift=random.choice([0, 0.01, 0.3]),
         failure_report_probability=random.choice([0, 0.5, 1, 1]),
         workload=workload,

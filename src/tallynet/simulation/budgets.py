@@ -1,0 +1,49 @@
+"""Limits on what a phase of a run may cost. They catch storms and loops, not small regressions.
+
+The constants are at least five times the 99th percentile of the seeds; see journal/testbed.md.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+from tallynet.protocol.records.decision import Abort
+from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.violation import ViolationError
+
+# One peer may send this much for each second and each peer of the network.
+MESSAGES_PER_SECOND = 12
+BYTES_PER_SECOND = 2_500
+VOTES_PER_ROUND = 25  # the same for each round, in the bytes of uncompressed votes
+# Added to the peer count and the duration, for the fixed costs of small networks and short phases.
+_EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
+
+
+def _count_aborts(simulation: Simulation) -> int:
+    return sum(isinstance(decision.outcome, Abort) for decision in simulation.chain.decisions)
+
+
+@contextlib.contextmanager
+def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[None]:
+    network, settings = simulation.network, simulation.scenario.genesis.settings
+    start_time, start_round = simulation.scheduler.now, simulation.last_final_round
+    start_abort_count = _count_aborts(simulation)
+    network.message_counts.clear()
+    for transport in network.transports.values():
+        transport.reset_counters()
+    yield
+    seconds, peer_count = simulation.scheduler.now - start_time, len(simulation.nodes)
+    peer_seconds = (peer_count + _EXTRA_PEER_COUNT) * (seconds + _EXTRA_SECONDS)
+    vote_count = peer_count * (1 + simulation.last_final_round - start_round)
+    vote_bytes = settings.probe_count * settings.class_count.bit_length() / 8
+    byte_limit = BYTES_PER_SECOND * peer_seconds + VOTES_PER_ROUND * vote_count * vote_bytes
+    usage = [
+        ("the network", "aborts", _count_aborts(simulation) - start_abort_count, max_abort_count)
+    ]
+    for peer, transport in network.transports.items():
+        name, message_limit = f"peer {peer}", MESSAGES_PER_SECOND * peer_seconds
+        usage.append((name, "messages sent", network.message_counts[peer], message_limit))
+        usage.append((name, "bytes sent", transport.link.sent_bytes, byte_limit))
+    for subject, unit, value, limit in usage:
+        if value > limit:
+            detail = f"{subject} has {value} {unit} in {seconds:.0f} s; the limit is {limit:.0f}"
+            raise ViolationError("budget", detail)
