@@ -5,10 +5,17 @@ from collections import defaultdict
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost
+from tallynet.protocol.messages.reports import CellReport, CloseRequest, ClosingStage, InputLost
+from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.services.routing.router import Router
 from tallynet.simulation.network import Cut
-from tests.simulation.support import count_sent_messages, run_round, start_network, submit_votes
+from tests.simulation.support import (
+    count_sent_messages,
+    deliver_message,
+    run_round,
+    start_network,
+    submit_votes,
+)
 
 PEER_COUNT = 48
 CELL_COUNT = 8
@@ -98,3 +105,15 @@ def test_losses_of_one_group_reach_the_proposer_as_one_message(simulation):
     proposer = simulation.nodes[list_path(simulation, 0)[-1]].process.peer
     assert proposer._attempt._proposer.supervisor.find_abort_cause() is not None
     assert levels.count(TOP_LEVEL) <= 1 < levels.count(1)
+
+
+def test_copies_of_a_request_are_forwarded_once(simulation):
+    *_, forwarder, proposer = list_path(simulation, 0)
+    cells, progress = PeerSet.from_range(0, CELL_COUNT // 2), Progress(0, 0, 0, "")
+    height = simulation.chain.epoch.height
+    request = CloseRequest(height, TOP_LEVEL - 1, cells, ClosingStage.OPEN, progress)
+    message_counts = count_sent_messages(simulation)
+    for _ in range(5):
+        deliver_message(simulation, proposer, forwarder, request)
+    simulation.scheduler.advance_time(0.9)
+    assert 0 < message_counts[CloseRequest] <= CELL_COUNT - 2  # one for each edge below it

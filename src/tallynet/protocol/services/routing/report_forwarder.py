@@ -67,6 +67,7 @@ class ReportForwarder:
         self._reports: dict[tuple[_Node, PeerSet], _MergedReports] = {}  # and by `skipped`
         self._requesters: dict[_Node, tuple[int, float]] = {}  # the last one, and its expiry
         self._deliveries: dict[tuple[type, _Node], _Delivery] = {}  # by the receiving node
+        self._recent: list[tuple[CloseRequest | RouteRefused, float]] = []  # with arrival times
 
     def handle_report(self, report: CellReport) -> None:
         self._outbox.count_mark(Mark.CELL_MESSAGE_FORWARDED)
@@ -88,6 +89,8 @@ class ReportForwarder:
         self._requesters[node] = (sender, now + self._timing.max_request_gap_seconds)
         if (merged := self._reports.get((node, NO_PEERS))) is not None:
             self._answer_requester(node, merged, merged.state)
+        if not self._record_message(request):
+            return
         level, expiry = request.level - 1, now + self._timing.demand_lease_seconds
         for group, cells in self._router.split_cells(level, request.cells):
             key = (CloseRequest, (level, group))
@@ -106,6 +109,8 @@ class ReportForwarder:
             self._advance_delivery(key)
 
     def handle_refusal(self, refusal: RouteRefused) -> None:
+        if not self._record_message(refusal):
+            return
         if refusal.proposer is not None:
             self._router.send_to_reporters(replace(refusal, level=refusal.level - 1))
         elif requester := self._requesters.get(self._get_node(refusal.level, refusal.cells)):
@@ -119,6 +124,18 @@ class ReportForwarder:
             self._advance_reports(report_key)
         for delivery_key in list(self._deliveries):
             self._advance_delivery(delivery_key)
+
+    def _record_message(self, message: CloseRequest | RouteRefused) -> bool:
+        """Return False for a copy of a recent message.
+
+        Where peers disagree about who serves a node, copies would multiply at each level.
+        """
+        now, lifetime = self._clock.now, self._timing.retry_delay_seconds / 2
+        self._recent = [item for item in self._recent if now < item[1] + lifetime]
+        message = replace(message, chain_tag=0)  # a message to this peer itself has no tag
+        if is_new := all(message != recent for recent, _ in self._recent):
+            self._recent.append((message, now))
+        return is_new
 
     def _get_node(self, level: int, cells: PeerSet) -> _Node:
         return level, self._router.get_group(level, cells.get_lowest())
