@@ -47,6 +47,10 @@ because the control must be tuned too. With the final probes (17.86), none of th
 adding each label's suffix as a label, a unigram table of the labels, three more features, a stronger
 prior for the offsets.
 
+Coefficients fitted to one situation gain at most 0.03 points over the shipped ones: after round 1, after
+round 20, and with 123 phones. After round 1 they lower the perplexity by 1% more, which is why many
+phones refuse that round's model.
+
 A reranker of the best 12 words gains 0.2 points if linear, and 0.5 with 32 hidden units, equally with
 and without labels. It was left out: it is a second fitted model, and says nothing about voting.
 
@@ -76,6 +80,8 @@ those words are among the 2,000 most frequent. So up to 16 of them now share one
   that a round had room for only a thousand.
 - Extending all earlier labels gains as much as sharing, but a waking phone would need every round's
   labels before it could vote.
+- With shared probes, extending the extensions too adds only 0.2% more contexts, or 2% if a phone
+  remembers all earlier probes. Halving the spelling probes adds 1%.
 - Not tried: hashing private n-grams straight to probes. It needs no discovery, but a vote would let
   its holders test guesses of any private phrase.
 

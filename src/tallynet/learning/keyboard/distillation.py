@@ -17,10 +17,10 @@ from tallynet.learning.keyboard.network import (
     TrainingOptions,
     WordNetwork,
 )
-from tallynet.learning.keyboard.ngrams import NgramTable, hash_contexts
+from tallynet.learning.keyboard.ngrams import NgramTable, count_context_words, hash_contexts
 from tallynet.learning.keyboard.probes import Labels
 from tallynet.learning.keyboard.schedule import MAXIMUM_ORDER
-from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.task import COUNT_DISCOUNT, KeyboardTask
 from tallynet.learning.keyboard.tokens import ABSENT
 from tallynet.learning.learner import Array, State
 from tallynet.learning.text import START_CLASS
@@ -63,6 +63,7 @@ class _LabelSampler:
         self._task, self._labels, self._random = task, labels, random
         ngrams = count_ngram_votes(labels, task.minimum_label_votes)
         self._tables = [NgramTable(order, *counts) for order, counts in enumerate(ngrams, 1)]
+        self._shares = [self._compute_label_shares(table) for table in self._tables]
         self._cumulative_weights = [
             np.append(0, table.compute_shares(exponent=VOTE_EXPONENT).cumsum(dtype=np.float64))
             for table in self._tables
@@ -74,6 +75,17 @@ class _LabelSampler:
         self._public_positions = np.argsort(task.public_tokens).astype(np.int32)
         counts = np.bincount(task.public_tokens, minlength=task.class_count)
         self._public_offsets = np.append(0, counts.cumsum())
+
+    def _compute_label_shares(self, table: NgramTable) -> Array:
+        """Return the share of each row. It holds one public table at a time, to save memory."""
+        public = NgramTable.from_tokens(table.order, self._task.public_tokens, COUNT_DISCOUNT)
+        contexts = self._labels.contexts[count_context_words(self._labels.contexts) == table.order]
+        rows = table.find_rows(contexts)
+        priors = PRIOR_VOTES + VOTES_PER_LABEL * table.get_lengths(rows)
+        priors += PUBLIC_WEIGHT * public.totals[public.find_rows(contexts)]
+        shares = np.zeros(len(table.totals))
+        shares[rows] = table.totals[rows] / (table.totals[rows] + priors)
+        return shares
 
     def iterate_batches(self, batch_count: int) -> Iterator[Sequences]:
         for start in range(0, batch_count, _CHUNK_BATCH_COUNT):
@@ -105,13 +117,11 @@ class _LabelSampler:
         """Return a label of each context or of one of its suffixes, and the labels' total share."""
         targets = self._random.choice(self._task.public_tokens, len(contexts))
         total_shares = np.zeros(len(contexts), np.float32)
-        for table, cumulative, public in zip(
-            self._tables, self._cumulative_weights, self._task.public_tables, strict=True
+        for table, cumulative, row_shares in zip(
+            self._tables, self._cumulative_weights, self._shares, strict=True
         ):
             rows = table.find_rows(contexts)
-            prior = PRIOR_VOTES + VOTES_PER_LABEL * table.get_lengths(rows)
-            prior += PUBLIC_WEIGHT * public.totals[public.find_rows(contexts)]
-            shares = table.totals[rows] / (table.totals[rows] + prior)
+            shares = row_shares[rows]
             total_shares += shares * (1 - total_shares)
             is_drawn = self._random.random(len(contexts)) * total_shares < shares
             low, high = (cumulative[table.offsets[rows[is_drawn] + end]] for end in (0, 1))
