@@ -17,7 +17,7 @@ from benchmarks.real_text.evaluation import measure_phone
 from benchmarks.real_text.fitting import write_coefficients
 from benchmarks.real_text.fleet import Fleet
 from benchmarks.real_text.methods import SAMPLE_INTERVAL, get_label_log, get_network
-from benchmarks.real_text.network_run import run_network
+from benchmarks.real_text.network_run import replay_votes, run_learners
 from benchmarks.real_text.report import Results, write_report
 
 TUNING_SEED = 1
@@ -35,7 +35,7 @@ def main() -> None:
 @directory_argument
 @workers_option
 @click.option("--seed", "seeds", multiple=True, default=(11, 12, 13), help="Repeatable.")
-@click.option("--real-peers", "peer_count", default=100, help="Each needs about 400 MB.")
+@click.option("--learners", "peer_count", default=100, help="Real ones; each needs 400 MB.")
 def compare_methods(
     directory: Path, worker_count: int, seeds: tuple[int, ...], peer_count: int
 ) -> None:
@@ -59,9 +59,12 @@ def compare_methods(
             results.add_phones(fleet, dict(zip(indices, phones, strict=True)))
             if name != "labels":
                 results.byte_counts.setdefault(name, []).append(get_network(fleet, name)[1])
-    click.echo(f"running {peer_count} real peers", err=True)
-    run_peers = functools.partial(run_network, fleets[0], peer_count)
-    write_report(results, fleets[0].get_arrays(f"real-peers-{peer_count}", run_peers), directory)
+    click.echo("running real peers", err=True)
+    runs = {
+        f"real-peers-{peer_count}": functools.partial(run_learners, fleets[0], peer_count),
+        "real-peers-all": functools.partial(replay_votes, fleets[0]),
+    }
+    write_report(results, [fleets[0].get_arrays(*run) for run in runs.items()], directory)
     click.echo(f"Report: {directory / 'report.html'}")
 
 

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import click
@@ -12,52 +13,87 @@ import numpy as np
 
 from benchmarks.real_text.fleet import Fleet
 from benchmarks.real_text.voting import ROUND_COUNT, run_rounds
-from tallynet.cluster.manifest import load_cluster
+from tallynet.client import VotePendingError
+from tallynet.cluster.manifest import Cluster, load_cluster
 from tallynet.demo.network import find_free_ports
 from tallynet.demo.traffic import TrafficMeter
-from tallynet.learning.learner import State
+from tallynet.learning.learner import Array, RoundLabels, State
 
 TALLYNET = [sys.executable, "-m", "tallynet"]
+TIMEOUT_SECONDS = 600
 PRETRAINED_INTERVAL = 10  # every tenth learner has the pretrained model, and the rest count
 
 
-def run_network(fleet: Fleet, peer_count: int) -> State:
-    """Return each peer's TCP payload over all rounds, and the result of `learn evaluate`."""
+def run_learners(fleet: Fleet, peer_count: int) -> State:
+    """Run `learn train` on some phones. Return the traffic, and the gains of `learn evaluate`."""
     indices = np.linspace(0, len(fleet.phones) - 1, peer_count).round().astype(int)
+    learners = [_list_options(fleet, peer, index) for peer, index in enumerate(indices)]
     with tempfile.TemporaryDirectory(prefix="tallynet-") as name, contextlib.chdir(name):
-        ports = iter(find_free_ports(2 * peer_count))
-        rows = (f"127.0.0.1,{next(ports)},{next(ports)}\n" for _ in indices)
-        Path("roster.csv").write_text("host,port,api_port\n" + "".join(rows))
-        options = f"--roster roster.csv --straggler-timeout 900 {fleet.task.format_init_options()}"
-        _run_tallynet("cluster", "init", "network", *options.split())
-        _run_tallynet("cluster", "start", "network")
-        try:
-            cluster = load_cluster(Path("network"))
+        with _run_cluster(fleet, peer_count) as cluster:
             meter = TrafficMeter(cluster)
-            learners = [_list_options(fleet, peer, index) for peer, index in enumerate(indices)]
             _train_learners(learners)
-            traffic = meter.compute_means(round_count=1)
-            clients = [peer.create_client() for peer in cluster.peers]
+            traffic = _read_traffic(meter)
             texts = [fleet.read_text(index).training for index in indices]
-            for number, labels, exponents in run_rounds(fleet.task, texts):
-                if not all(
-                    np.array_equal(client.get_labels(number, 60), labels)
-                    and np.array_equal(client.get_count_exponents(number, 60), exponents)
-                    for client in clients
-                ):
-                    raise click.ClickException(f"round {number} differs from the in-process tally")
-        finally:
-            _run_tallynet("cluster", "stop", "network")
+            _check_labels(cluster, run_rounds(fleet.task, texts))
         top_1_gains = []
         for options, index in zip(learners, indices, strict=True):
             test_path = fleet.directory / f"test-{index}.txt"
             output = _run_tallynet("learn", "evaluate", *options, f"--test={test_path}")
             baseline, model = (float(line.split()[-3][:-1]) for line in output.splitlines()[1:])
             top_1_gains.append(model - baseline)
+    return {**traffic, "top_1_gains": np.array(top_1_gains)}
+
+
+def replay_votes(fleet: Fleet) -> State:
+    """Return the traffic of a peer for every phone. This process submits all of their votes."""
+    texts = [fleet.read_text(index).training for index in range(len(fleet.phones))]
+    with (
+        tempfile.TemporaryDirectory(prefix="tallynet-") as name,
+        contextlib.chdir(name),
+        _run_cluster(fleet, len(texts)) as cluster,
+    ):
+
+        def submit_votes(round_number: int, votes: Array) -> None:
+            for peer, vote in zip(cluster.peers, votes, strict=True):
+                with contextlib.suppress(VotePendingError):  # the peer keeps trying
+                    peer.create_client().submit_vote(round_number, vote, timeout=0)
+
+        meter = TrafficMeter(cluster)
+        _check_labels(cluster, run_rounds(fleet.task, texts, submit_votes))
+        return _read_traffic(meter)
+
+
+@contextlib.contextmanager
+def _run_cluster(fleet: Fleet, peer_count: int) -> Iterator[Cluster]:
+    ports = iter(find_free_ports(2 * peer_count))
+    rows = (f"127.0.0.1,{next(ports)},{next(ports)}\n" for _ in range(peer_count))
+    Path("roster.csv").write_text("host,port,api_port\n" + "".join(rows))
+    options = f"--roster roster.csv --straggler-timeout 900 {fleet.task.format_init_options()}"
+    _run_tallynet("cluster", "init", "network", *options.split())
+    try:
+        _run_tallynet("cluster", "start", "network", f"--timeout={TIMEOUT_SECONDS}")
+        yield load_cluster(Path("network"))
+    finally:
+        _run_tallynet("cluster", "stop", "network")
+
+
+def _check_labels(cluster: Cluster, rounds: Iterable[RoundLabels]) -> None:
+    clients = [peer.create_client() for peer in cluster.peers]
+    for number, labels, exponents in rounds:
+        if not all(
+            np.array_equal(client.get_labels(number, TIMEOUT_SECONDS), labels)
+            and np.array_equal(client.get_count_exponents(number, TIMEOUT_SECONDS), exponents)
+            for client in clients
+        ):
+            raise click.ClickException(f"round {number} differs from the in-process tally")
+
+
+def _read_traffic(meter: TrafficMeter) -> State:
+    """Return each peer's TCP payload since the meter's creation."""
+    peers = meter.compute_means(round_count=1)
     return {
-        "sent_bytes": np.array([peer.sent_bytes for peer in traffic]),
-        "received_bytes": np.array([peer.received_bytes for peer in traffic]),
-        "top_1_gains": np.array(top_1_gains),
+        "sent_bytes": np.array([peer.sent_bytes for peer in peers]),
+        "received_bytes": np.array([peer.received_bytes for peer in peers]),
     }
 
 

@@ -91,7 +91,7 @@ class Results:
         }
 
 
-def write_report(results: Results, real_peers: State, directory: Path) -> None:
+def write_report(results: Results, runs: list[State], directory: Path) -> None:
     groups: dict[str, list[PhoneKey]] = defaultdict(list)
     for key, phone in results.phones.items():
         groups[phone.language].append(key)
@@ -117,11 +117,12 @@ def write_report(results: Results, real_peers: State, directory: Path) -> None:
             if any(counts)
         },
         "Real peers, whose labels equal the in-process tally": {
-            f"{len(real_peers['sent_bytes'])} peers": {
-                "MB sent": real_peers["sent_bytes"].mean() / 1e6,
-                "MB received": real_peers["received_bytes"].mean() / 1e6,
-                "top-1 gain, all words": real_peers["top_1_gains"].mean(),
+            f"{len(run['sent_bytes'])} peers": {
+                "MB sent": run["sent_bytes"].mean() / 1e6,
+                "MB received": run["received_bytes"].mean() / 1e6,
+                "top-1 gain, all words": run["top_1_gains"].mean() if "top_1_gains" in run else [],
             }
+            for run in runs
         },
     }
     (directory / "report.json").write_text(json.dumps(tables, indent=1) + "\n")

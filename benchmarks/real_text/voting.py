@@ -1,6 +1,6 @@
 """The rounds of a fleet in one process, with the product's voters and its exact tally."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
@@ -8,18 +8,23 @@ from tallynet.learning.keyboard.label_log import select_probes
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import Text
 from tallynet.learning.keyboard.voter import Voter
-from tallynet.learning.learner import RoundLabels
+from tallynet.learning.learner import Array, RoundLabels
 from tallynet.tally.histogram import count_votes
 
 ROUND_COUNT = 20
 
 
-def run_rounds(task: KeyboardTask, texts: Sequence[Text]) -> Iterator[RoundLabels]:
+def run_rounds(
+    task: KeyboardTask,
+    texts: Sequence[Text],
+    report_votes: Callable[[int, Array], None] = lambda *_: None,
+) -> Iterator[RoundLabels]:
     voters = [Voter(task, text) for text in texts]
     previous, elected_words = None, set()
     for number in range(1, ROUND_COUNT + 1):
         probes = select_probes(task, previous)
         votes = np.stack([voter.create_vote(number, probes, elected_words) for voter in voters])
+        report_votes(number, votes)
         tally = count_votes(votes, 0)
         previous = RoundLabels(
             number,
