@@ -63,9 +63,13 @@ def test_labels_improve_each_phone_and_a_late_one_gets_the_same_model(tmp_path, 
 def test_phone_keeps_its_model_if_the_labels_are_worse_on_its_text(tmp_path, task):
     texts = [generate_text(9, 300, grammar_seed=1), *(generate_text(i, 120) for i in range(6))]
     keyboards = create_keyboards(tmp_path, task, texts)
-    run_rounds(keyboards, 1)
+    (first,) = run_rounds(keyboards, 1)
     baseline, metrics = keyboards[0].compare_models()
     assert (keyboards[0].label_round, keyboards[1].label_round, metrics) == (0, 1, baseline)
+
+    write_file(tmp_path, "1.txt", texts[0])  # labels that helped the old text harm the new one
+    run_rounds(keyboards, 1, first)
+    assert (keyboards[1].label_round, keyboards[2].label_round) == (0, 2)
 
 
 def test_rollback_returns_to_the_previous_model_once(tmp_path):

@@ -1,4 +1,4 @@
-"""One phone's keyboard: it votes, keeps the better of two models, and suggests words."""
+"""One phone's keyboard: it votes, keeps its best model, and suggests words."""
 
 import functools
 import logging
@@ -81,7 +81,7 @@ class Keyboard:
     """A `ScheduledLearner`. Without `language_model` it is the count model.
 
     It reads `text_path` again whenever that file has changed. After each round it compares the new
-    model with the current one on its held-out text, and keeps the current one if that is better.
+    model, the current one and one without labels on its held-out text, and keeps the best.
     """
 
     def __init__(
@@ -111,12 +111,12 @@ class Keyboard:
         self._reload_text()
         results = list(rounds)
         self._log = self._log.append_rounds(self.task, previous, results)
-        current, current_metrics = self._assess_model(self._get_current_model())
-        candidate, metrics = self._assess_model(_Model(results[-1].round, self._train_weights()))
-        if len(self._text.held_out) == 0 or metrics.perplexity <= current_metrics.perplexity:
-            self._models = [candidate, current]
-        else:
-            self._models = [current, *self._models[1:]]
+        candidate = _Model(results[-1].round, self._train_weights())
+        baseline = _Model(0, self._train_local_weights())
+        options = list(map(self._assess_model, (candidate, self._get_current_model(), baseline)))
+        # Without held-out text every perplexity is NaN, and `min` returns the candidate.
+        (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
+        self._models = [current, *self._models[1:]] if best is current else [best, current]
         self._assessments = [
             (model, metrics)
             for model, metrics in self._assessments
