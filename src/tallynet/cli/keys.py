@@ -5,7 +5,6 @@ from pathlib import Path
 
 import click
 
-from tallynet.cli.membership import POLL_SECONDS, check_output_path, peer_option
 from tallynet.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
@@ -13,6 +12,7 @@ from tallynet.cli.options import (
     OUTPUT_FILE,
     SECONDS,
 )
+from tallynet.cli.signing import POLL_SECONDS, check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.key_orders import format_key_id

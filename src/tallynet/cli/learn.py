@@ -37,8 +37,8 @@ from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_li
 from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import DEFAULT_TIMEOUT_SECONDS, RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
-from tallynet.runtime.directory import CONFIG_NAME, lock_exclusively
-from tallynet.runtime.files import replace_file
+from tallynet.runtime.directory import CONFIG_NAME
+from tallynet.runtime.files import lock_exclusively, replace_file
 from tallynet.tally.vector import ABSTAIN
 
 task_option = click.option(

@@ -14,30 +14,16 @@ from tallynet.cli.options import (
     PORT,
     SECONDS,
 )
+from tallynet.cli.signing import POLL_SECONDS, check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
-from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
-from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
-from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.api.bodies import MemberEntry, MemberList
-from tallynet.runtime.directory import GENESIS_NAME
 from tallynet.runtime.documents import encode_document, read_document, write_document
 from tallynet.wording import format_count
-
-POLL_SECONDS = 0.1
-
-peer_option = click.option(
-    "--peer",
-    "client",
-    type=EXISTING_DIRECTORY,
-    callback=lambda _context, _option, path: path and Client.from_peer_directory(path),
-    help="Directory of a running peer whose registry completes the ledger, as after a restore. "
-    "By default, any peer of DIRECTORY that runs.",
-)
 
 
 @click.group()
@@ -186,13 +172,3 @@ def _format_members(members: list[MemberEntry]) -> str:
         rows.append((*map(str, numbers), address, member.cohort))
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
-
-
-def check_output_path(directory: Path, output: Path) -> None:
-    """Protect the files that cannot be recreated, and fail before anything is signed."""
-    key_names = (OPERATOR_KEY_NAME, NEXT_OPERATOR_KEY_NAME, ENROLLMENT_KEY_NAME)
-    names = (*key_names, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
-    if output.resolve() in {(directory / name).resolve() for name in names}:
-        raise OperatorError(f"--output {output} belongs to the cluster; name another file")
-    if not output.parent.is_dir():
-        raise OperatorError(f"--output {output}: directory {output.parent} does not exist")

@@ -19,16 +19,22 @@ PORT = click.IntRange(1, MAX_PORT)
 ROUND_NUMBER = click.IntRange(min=1)
 
 
-class _Seconds(click.FloatRange):
-    name = "seconds"
+class NumberRange(click.FloatRange):
+    """Unlike its base class, it refuses NaN."""
+
+    name = "number"
 
     def convert(
         self, value: Any, param: click.Parameter | None, ctx: click.Context | None
     ) -> float:
-        seconds = float(super().convert(value, param, ctx))
-        if math.isnan(seconds):
+        number = float(super().convert(value, param, ctx))
+        if math.isnan(number):
             self.fail(f"{value} is not a number.", param, ctx)
-        return seconds
+        return number
+
+
+class _Seconds(NumberRange):
+    name = "seconds"
 
 
 SECONDS = _Seconds(0, 86_400)

@@ -7,6 +7,7 @@ from typing import Any, TextIO, get_args
 import click
 
 from tallynet.cli.fleet_votes import VOTE_KINDS
+from tallynet.cli.options import NumberRange
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT, Settings
 from tallynet.simulation.link import MOBILE_LINKS, LinkClass
@@ -63,15 +64,6 @@ WORKLOADS: dict[str, dict[str, Any]] = {
 }
 
 
-class _Number(click.FloatRange):
-    name = "number"
-
-    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        if math.isnan(number := super().convert(value, param, ctx)):
-            self.fail(f"{value} is not a number.", param, ctx)
-        return number
-
-
 def _select_workload(context: click.Context, parameter: click.Parameter, name: str | None) -> None:
     context.default_map = WORKLOADS.get(name or "")
 
@@ -80,7 +72,7 @@ def _add_number_option(
     flag: str, field: str, maximum: float, help_text: str
 ) -> Callable[[Callable[..., None]], Callable[..., None]]:
     default = getattr(FleetModel, field)
-    return click.option(flag, field, type=_Number(0, maximum), default=default, help=help_text)
+    return click.option(flag, field, type=NumberRange(0, maximum), default=default, help=help_text)
 
 
 @click.command("simulate-fleet")
@@ -185,9 +177,9 @@ def _add_number_option(
     type=(
         click.IntRange(min=1),
         click.Choice(get_args(Action)),
-        _Number(0, 99),
+        NumberRange(0, 99),
         click.IntRange(0, 100),
-        _Number(min=0),
+        NumberRange(min=0),
     ),
     multiple=True,
     metavar="ROUND ACTION PEERS AFTER SECONDS",
@@ -198,7 +190,7 @@ def _add_number_option(
 @click.option(
     "--delay-round",
     "round_delays",
-    type=(click.IntRange(min=1), _Number(0, 86_400)),
+    type=(click.IntRange(min=1), NumberRange(0, 86_400)),
     multiple=True,
     metavar="ROUND SECONDS",
     help="Start ROUND that much later; repeatable.",

@@ -19,7 +19,7 @@ from tallynet.cluster.space import GenesisWriter, require_space
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
-from tallynet.runtime.files import stage_directory, write_new_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
 
 
@@ -65,5 +65,5 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
         write_manifest(staging_path, peers)
         write_ledger(staging_path, Ledger())
         write_new_file(staging_path / OPERATOR_KEY_NAME, operator_key.private_key)
-        write_new_file(staging_path / GENESIS_NAME, genesis.encoded, mode=0o644)
+        write_new_file(staging_path / GENESIS_NAME, genesis.encoded, PUBLIC_FILE_MODE)
     return load_cluster(directory)

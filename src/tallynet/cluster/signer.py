@@ -1,8 +1,6 @@
 """A directory that can sign: the operator's, or that of an enrollment key."""
 
 import contextlib
-import fcntl
-import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,7 +20,7 @@ from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import GENESIS_NAME, STATE_NAME
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import sync_directory
+from tallynet.runtime.files import lock_directory, sync_directory
 from tallynet.runtime.keys import KeyPair
 
 ENROLLMENT_KEY_NAME = "enrollment.key"
@@ -64,9 +62,7 @@ def open_signer(
     is_operator = needs_operator or not (directory / ENROLLMENT_KEY_NAME).exists()
     if is_operator:
         _require_operator_key(directory)
-    with contextlib.ExitStack() as resources:
-        resources.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with lock_directory(directory):
         genesis = parse_file(directory / GENESIS_NAME, Genesis.decode_record)
         ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(genesis)
         _merge_decisions(directory, ledger, first_keyring, client)

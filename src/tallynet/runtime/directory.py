@@ -1,9 +1,6 @@
 """The peer directory: key, configuration and genesis at the top, mutable data under `state/`."""
 
 import contextlib
-import fcntl
-import os
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated
@@ -21,6 +18,7 @@ from tallynet.runtime.files import (
     PRIVATE_DIRECTORY_MODE,
     PUBLIC_FILE_MODE,
     create_file,
+    lock_exclusively,
     sync_directory,
     sync_tree,
 )
@@ -136,17 +134,3 @@ def lock_peer_directory(path: Path) -> contextlib.AbstractContextManager[None]:
     The lock is on the directory itself, so deleting or copying `state/` does not affect it.
     """
     return lock_exclusively(path, f"another process is running the peer in {path}")
-
-
-@contextlib.contextmanager
-def lock_exclusively(path: Path, conflict_message: str) -> Iterator[None]:
-    """Lock a file or a directory. The kernel releases the lock when the process ends."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise OperatorError(conflict_message) from None
-        yield
-    finally:
-        os.close(descriptor)

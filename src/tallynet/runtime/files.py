@@ -86,7 +86,7 @@ def create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
         with defer_interruption():
             path = Path(tempfile.mkdtemp(_STAGING_SUFFIX, prefix, parent))
             resources.callback(shutil.rmtree, path, ignore_errors=True)
-            resources.enter_context(_lock_directory(path, fcntl.LOCK_EX))
+            resources.enter_context(lock_directory(path))
         yield path
     except OSError as error:
         if error.errno and (error.filename is None or f"/{prefix}" in str(error.filename)):
@@ -100,7 +100,7 @@ def create_staging_directory(parent: Path, target: Path) -> Iterator[Path]:
 def _remove_abandoned_directories(parent: Path, target: Path) -> None:
     """Remove what a killed process has staged. A live one writes only after it has the lock."""
     for path in parent.glob(f"{glob.escape(_format_staging_prefix(target))}*{_STAGING_SUFFIX}"):
-        with contextlib.suppress(OSError), _lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        with contextlib.suppress(OSError), lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
             if parent == target or os.listdir(path):
                 shutil.rmtree(path)
 
@@ -110,7 +110,18 @@ def _format_staging_prefix(target: Path) -> str:
 
 
 @contextlib.contextmanager
-def _lock_directory(path: Path, operation: int) -> Iterator[None]:
+def lock_exclusively(path: Path, conflict_message: str) -> Iterator[None]:
+    """Lock a file or a directory. The kernel releases the lock when the process ends."""
+    with _open_descriptor(path) as descriptor:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OperatorError(conflict_message) from None
+        yield
+
+
+@contextlib.contextmanager
+def lock_directory(path: Path, operation: int = fcntl.LOCK_EX) -> Iterator[None]:
     with _open_descriptor(path, os.O_DIRECTORY) as descriptor:
         fcntl.flock(descriptor, operation)
         yield

@@ -36,7 +36,7 @@ from tallynet.learning.text import (
     read_lines,
 )
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import replace_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
 DEFAULT_CLASS_COUNT = 32_000
 MAXIMUM_CLASS_COUNT = 1_000_000
@@ -139,7 +139,7 @@ class KeyboardTask(BaseTask):
 
     def write_file(self, path: Path) -> None:
         document = _TaskFile(2, msgspec.msgpack.encode(self._content), self._digest)
-        replace_file(path, msgspec.msgpack.encode(document), mode=0o644)
+        replace_file(path, msgspec.msgpack.encode(document), PUBLIC_FILE_MODE)
 
 
 def read_task(path: str | Path, tokenizer: Tokenizer = WORD_TOKENIZER) -> KeyboardTask:

@@ -1,0 +1,34 @@
+"""What `tallynet membership` and `tallynet keys` share."""
+
+from pathlib import Path
+
+import click
+
+from tallynet.cli.options import EXISTING_DIRECTORY
+from tallynet.client import Client
+from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
+from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
+from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
+from tallynet.errors import OperatorError
+from tallynet.runtime.directory import GENESIS_NAME
+
+POLL_SECONDS = 0.1
+
+peer_option = click.option(
+    "--peer",
+    "client",
+    type=EXISTING_DIRECTORY,
+    callback=lambda _context, _option, path: path and Client.from_peer_directory(path),
+    help="Directory of a running peer whose registry completes the ledger, as after a restore. "
+    "By default, any peer of DIRECTORY that runs.",
+)
+
+
+def check_output_path(directory: Path, output: Path) -> None:
+    """Protect the files that cannot be recreated, and fail before anything is signed."""
+    key_names = (OPERATOR_KEY_NAME, NEXT_OPERATOR_KEY_NAME, ENROLLMENT_KEY_NAME)
+    names = (*key_names, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
+    if output.resolve() in {(directory / name).resolve() for name in names}:
+        raise OperatorError(f"--output {output} belongs to the cluster; name another file")
+    if not output.parent.is_dir():
+        raise OperatorError(f"--output {output}: directory {output.parent} does not exist")
