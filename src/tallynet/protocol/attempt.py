@@ -53,7 +53,7 @@ from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
-from tallynet.protocol.roles.voter.contacts import Contacts
+from tallynet.protocol.roles.voter.outbound_connections import OutboundConnections
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
@@ -140,7 +140,7 @@ class Attempt:
         self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
         self._connected_leaders = cell.list_connected_leaders(height)
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
-        self._contacts = Contacts(environment, detector)
+        self._connections = OutboundConnections(environment, detector)
         self._migration = VoteMigration(
             environment, detector, disk, epoch, cell, height_states, self._disperser
         )
@@ -229,7 +229,7 @@ class Attempt:
             if self.epoch.height > BOOTSTRAP_HEIGHT:
                 self._warm_up()
         if self._warm_up_time is None and self.is_ready:
-            self._call_contacts()
+            self._ensure_connections()
 
     def _send_freshness_request(self) -> None:
         height = self.epoch.height
@@ -247,12 +247,12 @@ class Attempt:
         else:
             self._proposer.handle_freshness_request(sender, request)
 
-    def _call_contacts(self) -> None:
+    def _ensure_connections(self) -> None:
         """Leaders wait for a voter that they reach, and the standby parent brings the result."""
         if self.voter.state != "admitted":
-            self._contacts.ensure_calls(self._connected_leaders)
+            self._connections.ensure_connections(self._connected_leaders)
         if self.voter.state != "none":
-            self._contacts.ensure_calls(self._standby_parents)
+            self._connections.ensure_connections(self._standby_parents)
 
     def _warm_up(self) -> None:
         """Take handshakes, phase 1 and the codec's tables off the next round's critical path."""

@@ -439,7 +439,7 @@ class Peer:
         return None
 
     def _dispatch_stored_message(self, sender: int, message: Message) -> None:
-        """Handle a message whose connection is no longer at hand to be closed for an error."""
+        """Handle a message for whose error no connection can be closed any more."""
         with contextlib.suppress(RemoteProtocolError):
             self._dispatch_message(sender, message)
 

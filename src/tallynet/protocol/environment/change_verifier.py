@@ -133,7 +133,7 @@ class ChangeVerifier:
             return
         del self._jobs[key]
         if height == self._get_height():
-            with contextlib.suppress(RemoteProtocolError):  # no connection is at hand to be closed
+            with contextlib.suppress(RemoteProtocolError):  # its connection is no longer known
                 callback()
 
     def _list_unverified(self, claims: Sequence[Claim]) -> list[Claim]:

@@ -1,4 +1,4 @@
-"""Every message between peers. Tags and field order are the wire format: never change them.
+"""Every message between peers. A change of a tag or of the field order raises `WIRE_VERSION`.
 
 Any message may be lost, repeated, delayed or reordered. The side that needs a result repeats its
 request until it has the result.

@@ -25,7 +25,7 @@ MAX_GAP_PERCENT = 25
 
 
 @dataclass
-class _Duty:
+class _Assignment:
     executor: int  # this peer, or the holder for which it stands by
     gap_times: dict[tuple[int, VoteId], float] = field(default_factory=dict)  # since when missed
 
@@ -49,19 +49,19 @@ class SliceStandby:
         self._runner = state.runner
         self._reconstruction = state.reconstruction
         self._admissions: Admissions = {}
-        self._duties: dict[int, _Duty] | None = None  # by slice index; None until they are needed
+        self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
         self._activity_time = self._closed_time = math.inf
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         if (absent := absent & self._cell.rule.members) != self._absent:
             self._absent = absent
-            self._assign_duties()
+            self._assign_slices()
 
     def set_admissions(self, admissions: Admissions) -> None:
         self._admissions, self._activity_time = admissions, self._clock.now
-        if self._duties is None:
-            self._assign_duties()
+        if self._assignments is None:
+            self._assign_slices()
         self._find_gaps()
 
     def check_timeouts(self, is_ending: bool) -> None:
@@ -69,47 +69,50 @@ class SliceStandby:
             self._closed_time = min(self._closed_time, self._clock.now)
         # By then the executor has sent its output, or the consumer has found that it is overdue.
         if (
-            not self._duties
+            not self._assignments
             or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
         ):
             return
         if not self._store.allows_hedges:
             return
-        for slice_index, duty in self._duties.items():
-            self._fill_gaps(slice_index, duty)
-            if duty.executor == self._index or (is_ending and self._is_executor_overdue(duty)):
+        for slice_index, assignment in self._assignments.items():
+            self._fill_gaps(slice_index, assignment)
+            if assignment.executor == self._index or (
+                is_ending and self._is_executor_overdue(assignment)
+            ):
                 self._runner.start_counting(self._cell.index, slice_index)
 
-    def _assign_duties(self) -> None:
-        cell, previous = self._cell, self._duties or {}
-        self._duties = {}
+    def _assign_slices(self) -> None:
+        cell, previous = self._cell, self._assignments or {}
+        self._assignments = {}
         if 100 * len(self._absent) > MAX_ABSENT_PERCENT * len(cell.holders):
             return
         for slice_index in range(cell.slice_count):
             if self._index in (holders := cell.list_slice_holders(slice_index, self._absent)):
-                duty = self._duties[slice_index] = previous.get(slice_index, _Duty(holders[0]))
-                duty.executor = holders[0]
+                assignment = previous.get(slice_index, _Assignment(holders[0]))
+                self._assignments[slice_index] = assignment
+                assignment.executor = holders[0]
         self._find_gaps()
 
     def _find_gaps(self) -> None:
         now = self._clock.now
-        for slice_index, duty in (self._duties or {}).items():
-            duty.gap_times = {
-                vote: duty.gap_times.get(vote, now)
+        for slice_index, assignment in (self._assignments or {}).items():
+            assignment.gap_times = {
+                vote: assignment.gap_times.get(vote, now)
                 for vote in self._admissions.items()
                 if self._store.get_fragment(*vote, slice_index) is None
             }
             self._clock.schedule_check(now)
 
-    def _fill_gaps(self, slice_index: int, duty: _Duty) -> None:
-        is_executor = duty.executor == self._index
+    def _fill_gaps(self, slice_index: int, assignment: _Assignment) -> None:
+        is_executor = assignment.executor == self._index
         # A vote is admitted before its last fragments arrive. A short round needs no standby.
         delay = (
             self._detector.hedge_timeout_seconds if is_executor else self._timing.pull_delay_seconds
         )
-        for vote, time in list(duty.gap_times.items()):
+        for vote, time in list(assignment.gap_times.items()):
             if self._store.get_fragment(*vote, slice_index) is not None:
-                del duty.gap_times[vote]
+                del assignment.gap_times[vote]
             elif (is_executor or self._closed_time == math.inf) and self._clock.check_deadline(
                 time + delay
             ):
@@ -117,10 +120,12 @@ class SliceStandby:
                 self._clock.schedule_tick()
                 self._reconstruction.request_fragment(*vote, slice_index, self._absent)
 
-    def _is_executor_overdue(self, duty: _Duty) -> bool:
-        if 100 * len(duty.gap_times) > MAX_GAP_PERCENT * len(self._admissions):
+    def _is_executor_overdue(self, assignment: _Assignment) -> bool:
+        if 100 * len(assignment.gap_times) > MAX_GAP_PERCENT * len(self._admissions):
             return False
-        if not self._admissions or self._detector.probe_peer(duty.executor, self._activity_time):
+        if not self._admissions or self._detector.probe_peer(
+            assignment.executor, self._activity_time
+        ):
             return False
         self._outbox.count_mark(Mark.STANDBY_COUNTED)
         return True

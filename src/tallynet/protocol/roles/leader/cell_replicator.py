@@ -60,7 +60,7 @@ class CellReplicator:
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
         self._sent: dict[int, tuple[int, int]] = {}  # by holder: its session, and the log length
         self._retries = detector.create_retries()
-        self._progress_time = -math.inf  # of the last broadcast, or the last reply with news
+        self._progress_time = -math.inf  # of the last broadcast, or reply with a longer log
 
     @property
     def is_blocked(self) -> bool:

@@ -1,1 +1,1 @@
-"""Background work: catching up, repair and uplink measurement."""
+"""Background work: catching up, heartbeats, repair and uplink measurement."""

@@ -32,7 +32,7 @@ class _ServedNode:
 
     node: int
     fleet_count: int | None
-    grace_end: float  # until then, a child without a report counts as the last decision lists it
+    report_deadline: float  # until then, a silent child counts as the last decision lists it
     send_time: float  # of the next heartbeat
     expiry: float = math.inf
     reply_deadline: float = math.inf  # finite while the last heartbeat is unanswered
@@ -133,8 +133,10 @@ class Heartbeats:
     def _ensure_node(self, node: int) -> _ServedNode:
         if node not in self._nodes:
             now = self._clock.now
-            grace_end = now + self._timing.heartbeat_timeout_seconds
-            self._nodes[node] = _ServedNode(node, self.reachable_count, grace_end, send_time=now)
+            report_deadline = now + self._timing.heartbeat_timeout_seconds
+            self._nodes[node] = _ServedNode(
+                node, self.reachable_count, report_deadline, send_time=now
+            )
             self._clock.schedule_check(now)
         return self._nodes[node]
 
@@ -213,7 +215,7 @@ class Heartbeats:
                 (sender not in suspected, sender == owner, report.subtree_count)
                 for sender, report in reports.items()
             )[-1]
-        return self._count_listed_peers(child) if self._clock.now < served.grace_end else 0
+        return self._count_listed_peers(child) if self._clock.now < served.report_deadline else 0
 
     def _count_listed_peers(self, node: int) -> int:
         """Count the peers of a subtree that the last decision lists as reachable."""

@@ -103,9 +103,9 @@ class Voter:
         # A vote that was ever saved stays pending even if another vector is admitted: after an
         # abort, it may still be counted.
         is_saved = vote.digest == self._saved.digest or vote_id in self._saved.replaced_ids
-        return VoteResult(VoteState.PENDING if is_saved else self._answer_other_vector())
+        return VoteResult(VoteState.PENDING if is_saved else self._classify_other_vector())
 
-    def _answer_other_vector(self) -> VoteState:
+    def _classify_other_vector(self) -> VoteState:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
         first_height = self._epoch.height - self._epoch.attempt + 1
         status = self._freshness.get_acceptor_status(first_height)
@@ -153,7 +153,7 @@ class Voter:
                 self._saved = None  # it may have caused the abort; the client can submit it again
                 return
             self._save_vote(Vote(vector, digest))
-        if self._is_quiet():
+        if self._is_request_suspended():
             return
         self._clock.schedule_tick()
         vote_id = get_vote_id(self._saved.digest)
@@ -167,7 +167,7 @@ class Voter:
         if self._should_disperse and not self._is_answered:
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
 
-    def _is_quiet(self) -> bool:
+    def _is_request_suspended(self) -> bool:
         """An answered voter asks again only rarely, in case no other peer wakes a new leader."""
         if self._answer is None:
             return False

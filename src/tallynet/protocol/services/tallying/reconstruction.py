@@ -151,9 +151,10 @@ class FragmentReconstruction:
         del self._rebuilds[voter, None]
 
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
-        if request.fragment_index >= len(self._store.get_voter_cell(request.voter).holders):
+        holder_count = len(self._store.get_voter_cell(request.voter).holders)
+        if request.fragment_index >= holder_count:
             raise RemoteProtocolError(
-                f"fragment_index is {request.fragment_index}; the cell has fewer"
+                f"fragment_index is {request.fragment_index}; expected 0 to {holder_count - 1}"
             )
         self._detector.adopt_suspicions(request.unreachable)
         rebuild = self.rebuild_vote(request.voter, request.vote_id)

@@ -139,8 +139,8 @@ class TaskRunner:
         self._publish_output(job)
 
     def handle_result(self, sender: int, result: TaskResult) -> None:
-        if result.voter_count > len(self._epoch.registry.members):
-            raise RemoteProtocolError(f"voter_count is {result.voter_count}; there are fewer peers")
+        if result.voter_count > (limit := len(self._epoch.registry.members)):
+            raise RemoteProtocolError(f"voter_count is {result.voter_count}; expected 0 to {limit}")
         if self._find_waiting_jobs(result.edge):
             kind = self._graph.get_kind(result.edge.task)
             self._add_input(result.edge, decode_output(result, kind, self._codec, self._settings))
@@ -314,7 +314,7 @@ class TaskRunner:
         return tally
 
     def _find_waiting_jobs(self, edge: Edge) -> list[_Job]:
-        if self._is_current:  # a push can be the first news of a task
+        if self._is_current:  # a pushed input can arrive before its task has a job
             for consumer, consumed_edge in self._graph.list_consumers(edge.task):
                 if consumed_edge == edge:
                     self._get_job(consumer)

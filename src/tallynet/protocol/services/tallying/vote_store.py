@@ -113,7 +113,7 @@ class VoteStore:
                 cell = self.get_voter_cell(voter)
             if fragment_index >= len(cell.holders):
                 raise RemoteProtocolError(
-                    f"fragment_index is {fragment_index}; the cell of peer {voter} has fewer"
+                    f"fragment_index is {fragment_index}; expected 0 to {len(cell.holders) - 1}"
                 )
         for fragment in fragments:
             data_by_index = self.fragments.setdefault(fragment[:2], {})

@@ -1,6 +1,6 @@
 """Keeps an outbound-only voter connected to peers that must be able to reach it.
 
-They cannot dial it, so it calls them at each height, and again whenever a connection fails.
+They cannot dial it, so it pings them at each height, and again whenever a connection fails.
 """
 
 from collections.abc import Iterable
@@ -9,20 +9,20 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 
 
-class Contacts:
+class OutboundConnections:
     def __init__(self, environment: Environment, detector: FailureDetector) -> None:
         self._clock = environment.clock
         self._detector = detector
         self._is_dialable = environment.identity.certificate.accepts_inbound
-        self._calls: dict[int, tuple[int, float]] = {}  # by peer: the session and the time
+        self._pings: dict[int, tuple[int, float]] = {}  # by peer: the session and the time
 
-    def ensure_calls(self, peers: Iterable[int]) -> None:
-        """Repeat the call on every check, for as long as `peers` are needed."""
+    def ensure_connections(self, peers: Iterable[int]) -> None:
+        """Call it on every check, for as long as `peers` are needed."""
         detector = self._detector
         for peer in () if self._is_dialable else peers:
-            session, call = detector.get_session(peer), self._calls.get(peer)
-            if call is None or call[0] != session:
-                self._calls[peer] = call = (session, self._clock.now)
+            session, ping = detector.get_session(peer), self._pings.get(peer)
+            if ping is None or ping[0] != session:
+                self._pings[peer] = ping = (session, self._clock.now)
                 detector.send_ping(peer)
-            if not detector.was_heard_since(peer, call[1]):
+            if not detector.was_heard_since(peer, ping[1]):
                 detector.watch_peer(peer)  # repeats the ping
