@@ -49,7 +49,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest",
     ),
-    (CELL, "AdmitRequest LeadRequest Upload DeltaUpload"),
+    (CELL, "AdmitRequest Upload DeltaUpload"),
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"

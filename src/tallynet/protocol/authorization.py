@@ -204,7 +204,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,
-    dispersal.LeadRequest: Sender.is_cell_voter,
     dispersal.Upload: Sender.is_cell_voter,
     dispersal.DeltaUpload: Sender.is_cell_voter,
     dispersal.StoreFragments: Sender.is_disperser,

@@ -20,7 +20,12 @@ class Fragment(NamedTuple):
 
 
 class AdmitRequest(AttemptMessage, tag=11):
-    vote_id: VoteId
+    """Asks the receiver to lead the cell, and to admit the sender's vote.
+
+    Without `vote_id`, the sender only knows of admitted votes that need a leader.
+    """
+
+    vote_id: VoteId | None
     uplink_kbps: Natural = 0
 
 
@@ -85,10 +90,6 @@ class DispersalRequest(AttemptMessage, tag=17):
     vote_id: VoteId
     placements: FragmentHolders
     unreachable: PeerSet
-
-
-class LeadRequest(AttemptMessage, tag=38):
-    """The sender has no vote, but knows of admitted votes that need a leader."""
 
 
 class CarryRequest(AttemptMessage, tag=18):

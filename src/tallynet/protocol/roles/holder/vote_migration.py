@@ -5,7 +5,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import CarryReply, CarryRequest, LeadRequest
+from tallynet.protocol.messages.dispersal import AdmitRequest, CarryReply, CarryRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -52,7 +52,7 @@ class VoteMigration:
             if leader is not None and self._retries.should_transmit(
                 None, leader, self._retry_delay
             ):
-                self._outbox.send_message(leader, LeadRequest(self._epoch.height))
+                self._outbox.send_message(leader, AdmitRequest(self._epoch.height, vote_id=None))
 
     def handle_request(self, sender: int, request: CarryRequest) -> None:
         if request.voter not in self._cell.voters:

@@ -19,7 +19,6 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
     CarryReply,
-    LeadRequest,
     ReceiptRequest,
     Receipts,
     UploadRequest,
@@ -113,6 +112,9 @@ class CellLeader:
             self._log.check_timeouts()
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
+        if request.vote_id is None:
+            self._take_role(is_voting=True)
+            return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
         is_repeated = sender in self._tracker.announced
@@ -133,9 +135,6 @@ class CellLeader:
             and not self._find_unannounced_voters(admissions) - self._detector.suspected
         ):
             self._send_report()
-
-    def handle_lead_request(self, sender: int, request: LeadRequest) -> None:
-        self._take_role(is_voting=True)
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)

@@ -18,7 +18,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
-from tallynet.protocol.messages.dispersal import LeadRequest
+from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, CellState, check_entries
 from tallynet.protocol.records.serialization import encode_value
@@ -84,7 +84,7 @@ class LogRecovery:
             # This holder has promised a later ballot, so only a leader can give it the log.
             leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))
             if leader is not None and self._retries.should_transmit(None, leader):
-                self._outbox.send_message(leader, LeadRequest(self._height))
+                self._outbox.send_message(leader, AdmitRequest(self._height, vote_id=None))
         return self._admissions
 
     def handle_reply(self, sender: int, reply: CellLogReply) -> None:
