@@ -65,11 +65,15 @@ def read_tally(simulation, peer, round_number):
 
 
 def deliver_message(simulation, sender, destination, message):
-    """Have `destination` receive `message` as if `sender` had sent it."""
+    """Have `destination` receive `message` as if `sender` had sent it.
+
+    It bypasses the event queue of the process, so that the caller gets any `RemoteProtocolError`.
+    """
     process = simulation.nodes[destination].process
     if message.height <= process.peer.get_status().height:  # it can compare the chain tag
         message = process.peer.tag_message(message)
-    process.receive_frame(sender, [message])
+    process.peer.handle_message(sender, message, process.clock.read_time())
+    process.request_flush()
 
 
 def list_running_peers(simulation):
