@@ -9,7 +9,7 @@ import msgspec
 
 from tallynet.runtime.api.bodies import JSON_TYPE, ErrorBody, ErrorDetail
 
-MAX_BODY_BYTES = 8 * 2**20  # a vote of 1,000,000 probes, or about 80,000 removals
+MAX_BODY_BYTES = 8 * 2**20  # a vote of 1,000,000 probes, or about 50,000 removals
 _ORIGIN = re.compile(r"\Ahttp://[^/?]*")  # of a target in absolute form
 
 Headers = tuple[tuple[str, str], ...]
