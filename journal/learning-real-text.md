@@ -94,11 +94,13 @@ round per few letters and publish prefixes; masking each word with its own finge
 and publishes none. In 20 rounds the fleet spelled 1,985 words, among them "lol", "haha" and "omg",
 from only 6 phones of chat and tweets.
 
-## The former `neural` model
+## The `neural` model
 
 With the first release's task and labels (seed 11, 27 phones, 10 rounds), it reaches 14.4, and that
-release's count model 15.1. It wins nowhere on real text, so it stays only for stored tasks and
-checkpoints. The benchmarks of both on synthetic text are in commit `f8d2ba2`.
+release's count model 15.1. So it was first removed from new tasks. But as the base of the
+mixture, in place of half of the word frequencies, its embeddings win: 17.62 against 17.53 (25 phones,
+standard error 0.04), with a 3% lower perplexity and without PyTorch. It stays in that form. The
+benchmarks of both former models on synthetic text are in commit `f8d2ba2`.
 
 ## FedAdam
 

@@ -103,13 +103,16 @@ def test_operator_exports_votes_audits_and_changes_the_membership(run_line, free
     wait_until(lambda: get_registered_count() == 2)
 
 
-def test_text_model_trains_and_predicts(run_line, free_ports):
+@pytest.mark.parametrize(
+    ("build_options", "model"), [("", "count"), ("--bridge-period 1", "neural")]
+)
+def test_text_model_trains_and_predicts(run_line, free_ports, build_options, model):
     for name in ("public.txt", "mine.txt"):
         Path(name).write_text("see you later\n" * 50)
-    options = run_line("learn build public.txt --output shared.task")
+    options = run_line(f"learn build public.txt --output shared.task {build_options}")
     ports = f"--first-port {free_ports[0]} --first-api-port {free_ports[1]}"
     run_line(f"cluster init network --peers 1 {ports} {options}")
     run_line("cluster start network")
-    options = "--task shared.task --text mine.txt --checkpoint mine.npz --model count"
+    options = f"--task shared.task --text mine.txt --checkpoint mine.npz --model {model}"
     run_line(f"learn train network/peers/0000 {options} --rounds 2")
     assert run_line(f"learn predict {options} see you").split()[0] == "later"

@@ -83,7 +83,6 @@ def test_evaluation_counts_the_words_that_were_suggested(tmp_path):
         ("predict --task damaged.task", "damaged.task: it is damaged"),
         ("predict --task text.txt", "text.txt: it is not a task file"),
         ("predict --checkpoint text.txt", "not a readable checkpoint"),
-        ("predict --model neural", "use --model pretrained"),
         ("predict --contexts text.txt see", "not both"),
         ("evaluate", "too little text to hold some out"),
     ],
@@ -101,7 +100,7 @@ def test_unusable_files_and_options_are_refused(tmp_path, arguments, message):
     ("options", "message"),
     [
         ("--bridge-budget 100", "need --bridge-period"),
-        ("--bridge-period 1", "needs --pretrain"),
+        ("--bridge-period 1 --bridge-stripes 37", "stripe_count is 37; expected 1 to 36"),
         ("--output text.txt", "text.txt already exists"),
         ("--output missing/shared.task", "missing is not a writable directory"),
     ],

@@ -27,6 +27,7 @@ from tallynet.learning.checkpoint import restore_checkpoint, save_checkpoint
 from tallynet.learning.count_model import CountModel
 from tallynet.learning.keyboard import task as keyboard_task
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
+from tallynet.learning.keyboard.neural import NeuralKeyboard, create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT, normalize_text
 from tallynet.learning.learner import State
@@ -52,7 +53,7 @@ model_option = click.option(
     "model_name",
     type=click.Choice(["count", "pretrained", "neural"]),
     default="count",
-    help="`pretrained` needs a task built with --pretrain, and `neural` one of release 0.1.",
+    help="`pretrained` needs a task built with --pretrain.",
 )
 checkpoint_option = click.option(
     "--checkpoint",
@@ -100,7 +101,8 @@ def learn() -> None:
 @click.option(
     "--bridge-period",
     type=click.IntRange(min=1),
-    help="Also merge the embeddings of the pretrained models, every this many rounds.",
+    help="Merge embeddings every this many rounds: of `pretrained` models with --pretrain, "
+    "and otherwise of `neural` ones.",
 )
 @click.option(
     "--bridge-stripes",
@@ -133,8 +135,6 @@ def build_task(
     given_options = {name: value for name, value in bridge_options.items() if value is not None}
     if given_options and bridge_period is None:
         raise click.UsageError("--bridge-stripes and --bridge-budget need --bridge-period.")
-    if bridge_period is not None and not has_network:
-        raise click.UsageError("--bridge-period needs --pretrain.")
     _check_new_file(output_path)
     if has_network:
         _import_torch("--pretrain")
@@ -144,9 +144,16 @@ def build_task(
         probe_count=probe_count,
         minimum_label_votes=minimum_label_votes,
     )
-    if has_network:
-        bridge_settings = {"period": bridge_period, **given_options} if bridge_period else None
-        task = _add_network(task, bridge_settings)
+    bridge_settings = {"period": bridge_period, **given_options} if bridge_period else None
+    try:
+        if has_network:
+            task = _add_network(task, bridge_settings)
+        elif bridge_settings:
+            task = task.add_network(
+                {}, create_embedding_bridge(task.class_count, **bridge_settings)
+            )
+    except ValueError as error:
+        raise click.UsageError(str(error)) from error
     task.write_file(output_path)
     click.echo(task.format_init_options())
 
@@ -159,10 +166,7 @@ def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> 
         bridge = create_network_bridge(weights, **bridge_settings) if bridge_settings else None
         return task.add_network(weights, bridge)
 
-    try:  # before the training, which takes minutes
-        add_weights(WordNetwork(task.class_count).get_weights())
-    except ValueError as error:
-        raise click.UsageError(str(error)) from error
+    add_weights(WordNetwork(task.class_count).get_weights())  # fails before the long training
     report_progress = _create_progress_reporter("pretraining")
     return add_weights(pretrain_weights(task.public_tokens, task.class_count, report_progress))
 
@@ -366,13 +370,8 @@ def _create_keyboard(
 ) -> Keyboard:
     if isinstance(task, Task):
         raise OperatorError("this needs a new task: the task file is of release 0.1")
-    if model_name == "neural":
-        raise click.UsageError(
-            "--model neural is only for tasks of release 0.1; "
-            "use --model pretrained, with a task of `learn build --pretrain`."
-        )
-    if model_name == "count":
-        keyboard = Keyboard(task, text_path)
+    if model_name != "pretrained":
+        keyboard = (Keyboard if model_name == "count" else NeuralKeyboard)(task, text_path)
     else:
         _import_torch("--model pretrained")
         from tallynet.learning.keyboard.pretrained import PretrainedKeyboard

@@ -4,8 +4,11 @@ import pytest
 from tallynet.errors import OperatorError
 from tallynet.learning.keyboard.label_log import LabelLog
 from tallynet.learning.keyboard.learner import Keyboard, PrivateText
+from tallynet.learning.keyboard.neural import NeuralKeyboard, create_embedding_bridge
 from tallynet.learning.keyboard.predictor import Predictor, WordFrequencies
 from tallynet.learning.keyboard.tokens import encode_lines, find_word_positions
+from tallynet.learning.learner import RoundLabels
+from tallynet.tally.histogram import count_votes
 from tests.learning.keyboard.support import (
     create_keyboards,
     create_task,
@@ -122,3 +125,18 @@ def test_losses_and_ranks_are_those_of_the_suggested_distribution(tmp_path, task
 
     predictor.fit_offsets(tokens)
     assert predictor.score_text(tokens).losses.mean() < losses.mean()
+
+
+def test_merged_embeddings_give_a_phone_without_text_the_others_word(tmp_path):
+    task = create_task(tmp_path)
+    bridge = create_embedding_bridge(task.class_count, stripe_count=1)
+    texts = ["", *["my dinner\n" * 2000] * 3]
+    keyboards = create_keyboards(tmp_path, task.add_network({}, bridge), texts, NeuralKeyboard)
+    assert "dinner" not in suggest_words(keyboards[0], "my", 2)
+    votes = np.stack([bridge.create_vote(keyboard, 1) for keyboard in keyboards])
+    assert bridge.apply_labels(keyboards[0], 1, count_votes(votes, 0).compute_labels(0, 3)) == 9
+    no_labels = np.full(task.probe_count, -1, np.int8)
+    keyboards[0].learn_rounds(None, [RoundLabels(1, no_labels, no_labels)])
+    restarted = NeuralKeyboard(keyboards[0].task, tmp_path / "0.txt")
+    restarted.set_state(keyboards[0].get_state())
+    assert "dinner" in suggest_words(restarted, "my", 2)

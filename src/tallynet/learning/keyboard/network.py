@@ -8,7 +8,7 @@ import numpy as np
 import torch
 from torch.nn import functional
 
-from tallynet.learning.keyboard.tokens import find_word_positions, select_contexts
+from tallynet.learning.keyboard.tokens import find_word_positions, select_padded_contexts
 from tallynet.learning.learner import Array, State
 from tallynet.learning.text import START_CLASS
 
@@ -94,8 +94,8 @@ class NetworkModel:
         self._network = WordNetwork.from_weights(weights)
 
     def compute_probabilities(self, tokens: Array, positions: Array) -> Array:
-        contexts = select_contexts(tokens, positions, CONTEXT_LENGTH)
-        inputs = torch.from_numpy(np.where(contexts < 0, START_CLASS, contexts)).long()
+        contexts = select_padded_contexts(tokens, positions, CONTEXT_LENGTH)
+        inputs = torch.from_numpy(contexts).long()
         with torch.no_grad():
             return np.asarray(self._network(inputs).softmax(1).numpy())
 

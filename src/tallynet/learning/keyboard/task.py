@@ -132,7 +132,7 @@ class KeyboardTask(BaseTask):
         return np.asarray(counts / counts.sum(), np.float32)
 
     def add_network(self, weights: State, bridge: Bridge | None = None) -> "KeyboardTask":
-        """Return a task that also carries the weights of a pretrained network."""
+        """Return a task that also carries a pretrained network's weights, a bridge, or both."""
         arrays = {name: _StoredArray.from_array(array) for name, array in weights.items()}
         content = msgspec.structs.replace(self._content, weights=arrays, bridge=bridge)
         return KeyboardTask(msgspec.msgpack.encode(content), self.tokenizer)

@@ -102,6 +102,12 @@ def select_contexts(tokens: Array, positions: Array, length: int) -> Array:
     return contexts
 
 
+def select_padded_contexts(tokens: Array, positions: Array, length: int) -> Array:
+    """Return contexts for a network, which has no input for `ABSENT`."""
+    contexts = select_contexts(tokens, positions, length)
+    return np.where(contexts == ABSENT, START_CLASS, contexts)
+
+
 def split_held_out(tokens: Array) -> tuple[Array, Array]:
     """Return the messages to learn from, and the newest ones, on which models are compared."""
     size = min(len(tokens) // HELD_OUT_DIVISOR, MAXIMUM_HELD_OUT_COUNT)

@@ -1,0 +1,83 @@
+"""A keyboard that trains its base on the private text, and can merge its embedding in a bridge."""
+
+import abc
+from pathlib import Path
+
+import numpy as np
+
+from tallynet.learning.bridge import Architecture
+from tallynet.learning.keyboard.learner import Keyboard, PrivateText
+from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.keyboard.tokens import mask_private_words
+from tallynet.learning.learner import Array, State
+
+MAXIMUM_FINE_TUNING_TOKEN_COUNT = 100_000  # the newest ones; about 10 core-seconds for the GRU
+_CHANGES_NAME = "merged_changes"
+
+
+def describe_embedding(weights: State) -> Architecture:
+    return Architecture.from_initial_rows("keyboard embedding", weights["embedding"])
+
+
+class FineTuningKeyboard(Keyboard, abc.ABC):
+    """The rows of its bridge are the differences from `initial_weights["embedding"]`."""
+
+    def __init__(self, task: KeyboardTask, text_path: str | Path, initial_weights: State) -> None:
+        self._initial_weights = initial_weights
+        self.merged_changes = np.zeros_like(initial_weights["embedding"])
+        # Fine-tuned on the present text: from the initial weights, and from the merged ones.
+        self._local_weights: State | None = None
+        self._merged_weights: State | None = None
+        super().__init__(task, text_path)
+
+    @abc.abstractmethod
+    def _fine_tune(self, weights: State) -> State:
+        """Return `weights` after training on `_get_training_classes()`."""
+
+    def get_state(self) -> State:
+        changes = {_CHANGES_NAME: self.merged_changes} if self.task.bridge else {}
+        return {**super().get_state(), **changes}
+
+    def set_state(self, state: State) -> None:
+        super().set_state(state)
+        self.merged_changes = np.array(state.get(_CHANGES_NAME, self.merged_changes))
+        self._merged_weights = None
+
+    def describe_architecture(self) -> Architecture:
+        return describe_embedding(self._initial_weights)
+
+    def measure_row_changes(self) -> Array:
+        """Count the class of each row in the private text. Negative samples are not evidence."""
+        counts = np.bincount(self._get_training_classes(), minlength=self.task.class_count)
+        return np.resize(counts, len(self.merged_changes))
+
+    def get_rows(self, indices: Array) -> Array:
+        weights = self._train_weights() if len(indices) else self._initial_weights
+        initial_rows = self._initial_weights["embedding"][indices]
+        return np.asarray(weights["embedding"][indices].astype(np.float32) - initial_rows)
+
+    def set_rows(self, indices: Array, rows: Array) -> None:
+        self.merged_changes[indices] = rows
+        self._merged_weights = None
+
+    def _set_text(self, text: PrivateText) -> None:
+        super()._set_text(text)
+        self._local_weights = self._merged_weights = None
+
+    def _train_local_weights(self) -> State:
+        self._local_weights = self._local_weights or self._fine_tune(self._initial_weights)
+        return self._local_weights
+
+    def _train_weights(self) -> State:
+        if not self.merged_changes.any():
+            return self._train_local_weights()
+        self._merged_weights = self._merged_weights or self._fine_tune(self._get_shared_weights())
+        return self._merged_weights
+
+    def _get_shared_weights(self) -> State:
+        weights = self._initial_weights
+        return {**weights, "embedding": weights["embedding"] + self.merged_changes}
+
+    def _get_training_classes(self) -> Array:
+        tokens = self._text.training.tokens[-MAXIMUM_FINE_TUNING_TOKEN_COUNT:]
+        return mask_private_words(tokens, self.task.class_count)
