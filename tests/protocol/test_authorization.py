@@ -49,7 +49,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest",
     ),
-    (CELL, "AdmitRequest Upload DeltaUpload"),
+    (CELL, "AdmitRequest Upload"),
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"

@@ -205,7 +205,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,
     dispersal.Upload: Sender.is_cell_voter,
-    dispersal.DeltaUpload: Sender.is_cell_voter,
     dispersal.StoreFragments: Sender.is_disperser,
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
     dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,

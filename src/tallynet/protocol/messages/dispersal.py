@@ -42,20 +42,14 @@ class Upload(AttemptMessage, tag=13):
 
     vote_id: VoteId
     slices: list[bytes]
+    # With it, `slices` is a single one, coded against that earlier upload of the sender.
+    base_id: VoteId | None = None
 
 
 class UploadRequest(AttemptMessage, tag=14):
     """The sender was asked to disperse a vote that it does not have."""
 
     is_own: bool = False  # it is the voter, and has lost its disk since it announced the vote
-
-
-class DeltaUpload(AttemptMessage, tag=31):
-    """An `Upload` that is coded against the sender's previous one."""
-
-    vote_id: VoteId
-    base_id: VoteId
-    payload: bytes
 
 
 class StoreFragments(AttemptMessage, tag=15):

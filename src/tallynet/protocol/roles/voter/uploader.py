@@ -8,7 +8,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
-    DeltaUpload,
     DispersalRequest,
     Upload,
     UploadRequest,
@@ -70,13 +69,13 @@ class Uploader:
         if self._delegate is not None:  # it may not have received the vote
             self._bases.remove_base((self._index, self._delegate))
         self._delegate = delegate
-        upload: Upload | DeltaUpload = Upload(self._height, vote_id, slices)
+        upload = Upload(self._height, vote_id, slices)
         byte_count, route = sum(map(len, slices)), (self._index, delegate)
         if delegate != self._index and vector is not None and has_low_bandwidth(self._member):
             self._bases.check_session(route, self._detector.get_session(delegate))
             delta = self._bases.encode_upload(route, self._height, vote_id, vector)
-            if delta is not None and len(delta.payload) < byte_count:
-                upload, byte_count = delta, len(delta.payload)
+            if delta is not None and len(delta.slices[0]) < byte_count:
+                upload, byte_count = delta, len(delta.slices[0])
             self._bases.add_base(route, self._height, vote_id, vector)
         self._outbox.send_message(delegate, upload)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so

@@ -17,7 +17,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
-    DeltaUpload,
     DispersalRequest,
     Fragment,
     StoreFragments,
@@ -141,6 +140,12 @@ class Disperser:
         self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
+        if upload.base_id is None:
+            self._handle_full_upload(sender, upload)
+        else:
+            self._handle_delta_upload(sender, upload)
+
+    def _handle_full_upload(self, sender: int, upload: Upload) -> None:
         if len(upload.slices) != self._cell.slice_count:
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
         if sender != self._index:
@@ -153,7 +158,7 @@ class Disperser:
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
         self.disperse_vote(sender, upload.vote_id, upload.slices)
 
-    def handle_delta_upload(self, sender: int, upload: DeltaUpload) -> None:
+    def _handle_delta_upload(self, sender: int, upload: Upload) -> None:
         route, height = (sender, self._index), self._epoch.height
         if (vector := self._bases.decode_upload(route, upload)) is None:
             self._outbox.send_message(sender, UploadRequest(height))

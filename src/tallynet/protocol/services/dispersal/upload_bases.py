@@ -8,7 +8,7 @@ which is less than half as large. A delegate that lacks that vote asks for the f
 from typing import NamedTuple
 
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.messages.dispersal import DeltaUpload
+from tallynet.protocol.messages.dispersal import Upload
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
@@ -47,19 +47,19 @@ class UploadBases:
 
     def encode_upload(
         self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
-    ) -> DeltaUpload | None:
+    ) -> Upload | None:
         if (base := self._bases.get(route)) is None:
             return None
         payload = self._build_codec(base).encode_labels(vector)
-        return DeltaUpload(height, vote_id, base.vote_id, payload)
+        return Upload(height, vote_id, [payload], base.vote_id)
 
-    def decode_upload(self, route: tuple[int, int], upload: DeltaUpload) -> Vector | None:
+    def decode_upload(self, route: tuple[int, int], upload: Upload) -> Vector | None:
         """Return None unless the result has the digest that `upload` names."""
         base = self._bases.get(route)
-        if base is None or base.vote_id != upload.base_id:
+        if base is None or base.vote_id != upload.base_id or len(upload.slices) != 1:
             return None
         try:
-            vector = self._build_codec(base).decode_labels(upload.payload, 0, len(base.vector))
+            vector = self._build_codec(base).decode_labels(upload.slices[0], 0, len(base.vector))
         except DecodeError:
             return None
         return vector if get_vote_id(compute_vector_digest(vector)) == upload.vote_id else None
