@@ -101,6 +101,8 @@ class Round:
                 self.label_holders[peer], self.labels = start_count, reply.content
                 if previous and previous.label_holders.get(peer) != start_count:
                     await self._client.send_request(peer, "labels", self.number - 1)  # promise 4
+            elif reply.status != NO_REPLY:  # for the checks of a delay's reason and of a full disk
+                await self._client.send_request(peer, "status")
             return reply.status == 200
 
         await self._processes.retry_until(peer, send_request)
