@@ -149,6 +149,10 @@ def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
     assert not any(is_relay(layout, peers[0]) for peers in candidates)
+    standbys = [list(islice(layout.iterate_node_candidates(node), 2))[1] for node in range(166)]
+    assert {registry.members[peer].uplink_kbps for peer in standbys} == {5_000}
+    assert max(Counter(standbys).values()) <= 2
+    assert next(layout.iterate_proposers(2)) not in standbys
     assert next(layout.iterate_proposers(2)) not in substitutes
     for peers in zip(
         *candidates, strict=True

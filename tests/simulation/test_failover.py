@@ -44,12 +44,13 @@ def isolate_peer(simulation, peer, reachable_peers):
     simulation.network.cuts.append(Cut(PeerSet.from_indices([peer]), others))
 
 
-@pytest.mark.parametrize("stopped_count", [0, 6])
-def test_idle_peers_only_compare_heights(stopped_count):
+@pytest.mark.parametrize(("stopped_count", "are_leaves"), [(0, False), (6, False), (6, True)])
+def test_idle_peers_only_compare_heights(stopped_count, are_leaves):
     simulation = start_network(20, holders_per_cell=10)
     run_round(simulation, range(20))
     read_tally(simulation, 0, 1)
-    simulation.stop_peers(simulation.chain.epoch.layout.ranked[20 - stopped_count :])  # leaves
+    peers = simulation.chain.epoch.layout.ranked if are_leaves else range(20)
+    simulation.stop_peers(peers[20 - stopped_count :])
     simulation.scheduler.advance_time(120)
 
     counts = count_sent_messages(simulation)
