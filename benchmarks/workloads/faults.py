@@ -11,6 +11,7 @@ from benchmarks.harness.workload import (
     Workload,
     compute_quorum,
     generate_mobile_links,
+    get_own_cohort,
     shuffle_peers,
 )
 from benchmarks.votes import sampled
@@ -161,16 +162,22 @@ def build_churn(peer_count: int, seed: int) -> Workload:
 
 
 def build_carry_over(peer_count: int, seed: int) -> Workload:
-    """Most of one small cell is killed with its votes acknowledged, until the attempt is aborted.
+    """Half of the peers vote, a fifth of those are killed, and a join aborts the attempt.
 
-    Every fifth peer votes late, so that the cell is still open. It needs at least 40 peers.
+    The join waits a minute for the quorum, so the other half votes only after 85 s.
     """
-    times = np.where(np.arange(peer_count) % 5 == 0, 10.0, 0.0)
+    joiner, peers = peer_count - 1, shuffle_peers(peer_count - 1, seed)
+    times = np.full(peer_count, 85.0)
+    times[peers[: peer_count // 2]] = 0
+    faults = [
+        Fault(2, "kill", peers[: max(1, peer_count // 10)], "start", 20, UNTIL_END_SECONDS),
+        Fault(2, "join", [joiner], "start", 5),
+    ]
     return replace(
-        _build_close(peer_count, seed, 2, [Fault(2, "kill_cell", (), "start", 8, 30)]),
+        _build_close(peer_count, seed, 2, faults),
         generate_votes=sampled.build_sparse_votes(seed),
         generate_submit_times=lambda round_number: times * (round_number == 2),
-        settings={"holders_per_cell": max(2, peer_count // 8)},
+        cohorts=["first"] * joiner + [get_own_cohort(joiner)],
         carrying_rounds=[2],
     )
 
