@@ -1,13 +1,14 @@
 """Each message type is handled only from a peer with the right role."""
 
 import pytest
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.authorization import RULES
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.frames import MESSAGE_TYPES
+from tallynet.protocol.messages.links import Ping, PingPayload, Pong
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
@@ -41,11 +42,11 @@ TYPES_BY_ROLES = [
         "Ping Pong Heartbeat Decided HistoryRequest HistoryPage LabelsRequest LabelsReply"
         " JoinRequest",
     ),
-    (REGISTERED, "ChangeRequest FreshnessRequest MeasurementRequest AttendanceRequest"),
+    (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
-        "MeasurementReply HeartbeatReply AttendanceReply CloseRequest RouteRefused"
+        "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest",
     ),
@@ -59,6 +60,11 @@ TYPES_BY_ROLES = [
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}
+# Field values that change the roles of a type.
+VARIANTS = [
+    (Ping, {"payload": PingPayload(1, b"")}, REGISTERED),
+    (Pong, {"request_id": 1}, SERVERS),
+]
 
 
 def start_two_cells(**settings):
@@ -119,13 +125,16 @@ def test_every_message_type_has_a_rule():
     assert set(EXPECTED_ROLES) == {message_type.__name__ for message_type in MESSAGE_TYPES}
 
 
-@pytest.mark.parametrize("message_type", MESSAGE_TYPES, ids=lambda item: item.__name__)
-def test_message_from_a_wrong_role_is_refused(idle_network, message_type):
+@pytest.mark.parametrize(
+    ("message_type", "values", "expected_roles"),
+    [*((item, {}, EXPECTED_ROLES.get(item.__name__)) for item in MESSAGE_TYPES), *VARIANTS],
+)
+def test_message_from_a_wrong_role_is_refused(idle_network, message_type, values, expected_roles):
     receiver, senders = find_roles(idle_network)
     peer = idle_network.nodes[receiver].process.peer
-    message = build_message(message_type, idle_network.chain.epoch)
+    message = replace(build_message(message_type, idle_network.chain.epoch), **values)
     roles = {role for role in senders if peer._authorizer.is_authorized(senders[role], message)}
-    assert roles == EXPECTED_ROLES[message_type.__name__]
+    assert roles == expected_roles
 
     for role in ENROLLED - roles:  # a handler would fail on the fields that have no value
         refusal_count = peer.marks[Mark.MESSAGE_REFUSED]

@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from tallynet.protocol.messages.links import MeasurementReply
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tests.protocol.support import PeerParts
 
@@ -47,17 +46,17 @@ class MeteredPeer:
 
     def answer_requests(self, messages):
         parts, (peer, last_request) = self.parts, messages[-1]
-        if last_request.padding:
+        if last_request.payload.padding:
             assert peer == self.nearest_peer
             self.sample_count += 1
             delays = list(self.get_delays(parts.clock.now))
-            delays[1] += len(last_request.padding) * 8 / 1000 / self.actual_kbps
+            delays[1] += len(last_request.payload.padding) * 8 / 1000 / self.actual_kbps
         else:  # the last candidate replies first
             self.nearest_peer, messages, delays = peer, messages[::-1], [0] * len(messages)
         time = parts.clock.now + ROUND_TRIP_SECONDS
         for (sender, request), delay in zip(messages, delays, strict=True):
             parts.clock.advance_time(max(parts.clock.now, time + delay))
-            self.meter.handle_reply(sender, MeasurementReply(request.height, request.request_id))
+            self.meter.handle_reply(sender, request.payload.request_id)
 
 
 WRONG_HINTS = [(10_000, 1_000), (2_560, 256), (500, 5_000), (100, 1_000), (0, 256), (0, 5_000)]

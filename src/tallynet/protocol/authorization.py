@@ -85,6 +85,12 @@ class Sender:
             placement.is_inbound[self.index] or placement.is_preferred_holder[self.index]
         )
 
+    def is_registered_if_measuring(self, message: links.Ping) -> bool:
+        return message.payload is None or self.is_registered(message)
+
+    def is_server_if_measured(self, message: links.Pong) -> bool:
+        return message.request_id is None or self.is_server(message)
+
     def is_proposer(self, _: Message) -> bool:
         return self.index in self._layout.iterate_proposers(self._epoch.height)
 
@@ -184,8 +190,8 @@ class Sender:
 
 RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     # Signs of life, results, and the operator's orders.
-    links.Ping: Sender.is_enrolled,
-    links.Pong: Sender.is_enrolled,
+    links.Ping: Sender.is_registered_if_measuring,
+    links.Pong: Sender.is_server_if_measured,
     monitoring.Heartbeat: Sender.is_enrolled,
     history.HistoryRequest: Sender.is_enrolled,
     history.HistoryPage: Sender.is_enrolled,
@@ -195,10 +201,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     membership.JoinRequest: Sender.is_enrolled,
     membership.ChangeRequest: Sender.is_registered,
     history.FreshnessRequest: Sender.is_registered,
-    links.MeasurementRequest: Sender.is_registered,
     monitoring.AttendanceRequest: Sender.is_registered,
     membership.RemovalReply: Sender.is_server,
-    links.MeasurementReply: Sender.is_server,
     monitoring.HeartbeatReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
     history.FreshnessReply: Sender.is_server_or_cell_voter,

@@ -59,7 +59,7 @@ from tallynet.protocol.messages.history import (
     LabelsReply,
     LabelsRequest,
 )
-from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest, Ping, Pong
+from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
 from tallynet.protocol.records.cell_log import get_vote_id
@@ -146,7 +146,7 @@ class Peer:
         self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             Ping: self._detector.handle_ping,
-            Pong: lambda sender, _: self._detector.end_round_trip(sender),
+            Pong: self._handle_pong,
             Heartbeat: self._heartbeats.handle_heartbeat,
             HeartbeatReply: self._heartbeats.handle_reply,
             Decided: self._handle_decided,
@@ -159,8 +159,6 @@ class Peer:
             CellLogRequest: self._repair.handle_log_request,
             CellLogReply: self._repair.handle_log_reply,
             FreshnessReply: self._handle_freshness_reply,
-            MeasurementRequest: self._meter.handle_request,
-            MeasurementReply: self._meter.handle_reply,
             JoinRequest: self._handle_join_request,
             RemovalReply: self._membership.handle_removal_reply,
         }
@@ -442,6 +440,12 @@ class Peer:
         """Handle a message for whose error no connection can be closed any more."""
         with contextlib.suppress(RemoteProtocolError):
             self._dispatch_message(sender, message)
+
+    def _handle_pong(self, sender: int, pong: Pong) -> None:
+        if pong.request_id is None:
+            self._detector.end_round_trip(sender)
+        else:
+            self._meter.handle_reply(sender, pong.request_id)
 
     def _handle_history_request(self, sender: int, request: HistoryRequest) -> None:
         if self.is_diverged:  # a peer from before the fork must not follow this side

@@ -198,7 +198,8 @@ class FailureDetector:
         # A peer that can send but not receive suspects everyone, and must not appear reachable.
         if not ping.is_suspected:
             self.record_message(sender)
-        self._outbox.send_message(sender, Pong(self._get_height()))
+        request_id = None if ping.payload is None else ping.payload.request_id
+        self._outbox.send_message(sender, Pong(self._get_height(), request_id))
 
     def record_message(self, sender: int) -> None:
         now = self._heard_times[sender] = self._clock.now

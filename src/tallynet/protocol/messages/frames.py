@@ -16,7 +16,7 @@ from tallynet.protocol.messages import (
     tallying,
 )
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.links import MeasurementRequest
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 
@@ -43,7 +43,8 @@ def split_frames(messages: list[Message]) -> list[list[Message]]:
     """Return as few frames as possible, but let no chunk or measurement delay what is before it."""
     frames: list[list[Message]] = []
     for message in messages:
-        if not frames or type(message) in (RelayChunk, MeasurementRequest):
+        is_measurement = type(message) is Ping and message.payload is not None
+        if not frames or is_measurement or type(message) is RelayChunk:
             frames.append([])
         frames[-1].append(message)
     return frames

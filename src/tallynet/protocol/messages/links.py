@@ -1,21 +1,20 @@
 """Failure detection and uplink measurement."""
 
+from typing import NamedTuple
+
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.messages.base import Message
 
 
-class Ping(Message, tag=0):
-    is_suspected: bool = False
-
-
-class Pong(Message, tag=1):
-    pass
-
-
-class MeasurementRequest(Message, tag=50):
+class PingPayload(NamedTuple):
     request_id: Natural
     padding: bytes
 
 
-class MeasurementReply(Message, tag=51):
-    request_id: Natural
+class Ping(Message, tag=0):
+    is_suspected: bool = False
+    payload: PingPayload | None = None  # only from the uplink meter
+
+
+class Pong(Message, tag=1):
+    request_id: Natural | None = None  # of the payload

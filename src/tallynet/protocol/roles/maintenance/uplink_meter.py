@@ -1,6 +1,6 @@
 """Measures this peer's uplink, so that a wrong or missing hint is corrected in a later layout.
 
-A *sample* sends an empty request and a padded one back to back. Their round-trip times differ by
+A *sample* sends an empty ping and a padded one back to back. Their round-trip times differ by
 the time that the padding takes to send. A queue or a busy process can delay either reply, so one
 sample can be wrong in both directions. Delays only add, however. A *measurement* therefore repeats
 samples to one target until three have the minimum of both times, and takes the difference of the
@@ -19,7 +19,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.links import MeasurementReply, MeasurementRequest
+from tallynet.protocol.messages.links import Ping, PingPayload
 from tallynet.protocol.placement.layout import rotate_items
 from tallynet.protocol.placement.placement import MAX_KBPS
 
@@ -105,20 +105,15 @@ class UplinkMeter:
         self._retry_time = math.inf
         self._retry_delay_seconds = FIRST_RETRY_DELAY_SECONDS
 
-    def handle_request(self, sender: int, request: MeasurementRequest) -> None:
-        self._outbox.send_message(
-            sender, MeasurementReply(self._history.height, request.request_id)
-        )
-
-    def handle_reply(self, sender: int, reply: MeasurementReply) -> None:
+    def handle_reply(self, sender: int, request_id: int) -> None:
         if (measurement := self._measurement) is None:
             return
-        if measurement.target is None and reply.request_id == measurement.selection_request_id:
+        if measurement.target is None and request_id == measurement.selection_request_id:
             measurement.target = sender
             self._schedule_step(SAMPLE_DELAYS_SECONDS[0])
         elif sender == measurement.target and (pending := measurement.pending) is not None:
             seconds = self._clock.now - pending.send_time
-            offset = reply.request_id - pending.first_request_id
+            offset = request_id - pending.first_request_id
             if offset == 0:
                 pending.empty_seconds = seconds
             elif offset == 1 and pending.empty_seconds is not None:
@@ -168,18 +163,17 @@ class UplinkMeter:
         leaders = cell.list_connected_leaders(self._history.height)
         peers = [peer for peer in peers if peer not in leaders] or peers
         for peer in peers[:CANDIDATE_COUNT]:
-            self._outbox.send_message(
-                peer, MeasurementRequest(self._history.height, request_id, b"")
-            )
+            self._send_request(peer, PingPayload(request_id, b""))
         return _Measurement(request_id)
 
     def _start_sample(self, target: int) -> _PendingSample:
         first_request_id = self._random.getrandbits(16)
         for request_id, padding in enumerate((b"", bytes(PADDING_BYTES)), first_request_id):
-            self._outbox.send_message(
-                target, MeasurementRequest(self._history.height, request_id, padding)
-            )
+            self._send_request(target, PingPayload(request_id, padding))
         return _PendingSample(first_request_id, self._clock.now)
+
+    def _send_request(self, peer: int, payload: PingPayload) -> None:
+        self._outbox.send_message(peer, Ping(self._history.height, payload=payload))
 
     def _evaluate_samples(self, measurement: _Measurement) -> None:
         minima, sample_count = measurement.minima, len(measurement.samples)
