@@ -56,7 +56,7 @@ TYPES_BY_ROLES = [
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
         " CellRequest CellAppend CellAdopt CellClosed CellReply CellLogRequest CellLogReply"
         " ReceiptRequest CellView"
-        " ProgressReport FragmentsRequest RestoreRequest RestoreReply TaskResult",
+        " FragmentsRequest RestoreRequest RestoreReply TaskResult",
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}

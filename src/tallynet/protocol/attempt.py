@@ -26,6 +26,7 @@ from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     ReceiptRequest,
     Receipts,
+    RoundStatus,
     StoreFragments,
     Upload,
     UploadRequest,
@@ -38,7 +39,6 @@ from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
     InputLost,
-    ProgressReport,
     RouteRefused,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -92,7 +92,7 @@ class Attempt:
         self.epoch = epoch = store.epoch
         self.cell = cell
         self.store = store
-        self.progress_report: ProgressReport | None = None
+        self.round_status: RoundStatus | None = None
         self._freshness = freshness
         self._forwarder = forwarder
         self._retries = detector.create_retries()
@@ -182,7 +182,6 @@ class Attempt:
             CloseRequest: self._route_close_request,
             InputLost: self._route_loss,
             RouteRefused: self._route_refusal,
-            ProgressReport: self._handle_progress_report,
             ChangeRequest: verifier.guard_handler(
                 self._proposer.handle_change_request,
                 lambda request: verifier.list_claims([request]),
@@ -280,7 +279,12 @@ class Attempt:
         self.holder.handle_fragments(sender, message)
 
     def _handle_view(self, sender: int, view: CellView) -> None:
-        absent = view.absent & self.cell.voters
+        if view.status is not None:
+            self.round_status = view.status
+        if view.absent is not None:
+            self._set_absent_peers(view.absent & self.cell.voters)
+
+    def _set_absent_peers(self, absent: PeerSet) -> None:
         self._detector.adopt_suspicions(absent)
         self.voter.set_absent_peers(absent)
         self._disperser.set_absent_peers(absent)
@@ -335,6 +339,3 @@ class Attempt:
         view = self._proposer.supervisor
         reply = AttendanceReply(request.height, view.is_voting, view.admitted, view.unreachable)
         self._outbox.send_message(sender, reply)
-
-    def _handle_progress_report(self, sender: int, report: ProgressReport) -> None:
-        self.progress_report = report

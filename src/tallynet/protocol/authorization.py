@@ -225,7 +225,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     cell_log.CellAppend: Sender.is_cell_leader,
     cell_log.CellAdopt: Sender.is_cell_leader,
     cell_log.CellClosed: Sender.is_cell_leader,
-    reports.ProgressReport: Sender.is_cell_leader,
     # Between the cells and the proposer.
     reports.CellReport: Sender.is_server_or_reporting_voter,
     reports.CloseRequest: Sender.is_server,

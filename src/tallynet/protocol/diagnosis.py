@@ -19,7 +19,7 @@ def diagnose_round(
     is_registered: bool,
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
-    report = None if attempt is None else attempt.progress_report
+    report = None if attempt is None else attempt.round_status
     reachable_count = heartbeats.reachable_count
     cause: Cause
     if is_write_stalled:

@@ -313,7 +313,7 @@ class Peer:
             return build_final_record(self._history, self._identity.settings, round_number)
         if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
             return None
-        is_sealed = attempt.progress_report is not None and attempt.progress_report.is_sealed
+        is_sealed = attempt.round_status is not None and attempt.round_status.is_sealed
         return build_current_record(self._history, is_sealed, self._diagnose_round()[1])
 
     def fetch_attendance(self, now: float) -> AttendanceReply | None:

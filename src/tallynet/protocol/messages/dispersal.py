@@ -8,6 +8,7 @@ from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.progress import Progress
 
 FragmentHolders = dict[Natural, PeerIndex]  # the holder for each fragment index
 
@@ -73,10 +74,16 @@ class Receipts(AttemptMessage, tag=16):
     receipts: list[Receipt]
 
 
-class CellView(AttemptMessage, tag=48):
-    """The voters that the cell's leader does not reach, as far as they concern the receiver."""
+class RoundStatus(NamedTuple):
+    is_sealed: bool
+    progress: Progress
 
-    absent: PeerSet
+
+class CellView(AttemptMessage, tag=48):
+    """An update of what the cell's leader knows. A field that is None keeps its last value."""
+
+    absent: PeerSet | None = None  # the voters that it does not reach and that concern the receiver
+    status: RoundStatus | None = None  # from the proposer's last `CloseRequest`
 
 
 class DispersalRequest(AttemptMessage, tag=17):

@@ -46,11 +46,6 @@ class CloseRequest(AttemptMessage, tag=24):
     progress: Progress
 
 
-class ProgressReport(AttemptMessage, tag=25):
-    is_sealed: bool
-    progress: Progress
-
-
 class InputLost(AttemptMessage, tag=26):
     """The tally lacks the vote of `voter` or, without one, the closed set of the cell."""
 

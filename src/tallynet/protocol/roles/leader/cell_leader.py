@@ -19,15 +19,16 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
     CarryReply,
+    CellView,
     ReceiptRequest,
     Receipts,
+    RoundStatus,
     UploadRequest,
 )
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
     ClosingStage,
-    ProgressReport,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import (
@@ -91,11 +92,11 @@ class CellLeader:
         self._stage = ClosingStage.OPEN
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
-        self._announced_progress: ProgressReport | None = None
+        self._announced_progress: CellView | None = None
         self._report_time = self._clock.now  # of the last change
         self._last_report: CellReport | None = None
         self._report_recipient: int | None = None
-        self._last_progress: ProgressReport | None = None
+        self._last_progress: CellView | None = None
 
     @property
     def _is_voting(self) -> bool:
@@ -168,7 +169,9 @@ class CellLeader:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
         is_sealed = self._stage is not ClosingStage.OPEN
-        self._last_progress = ProgressReport(self._epoch.height, is_sealed, request.progress)
+        self._last_progress = CellView(
+            self._epoch.height, status=RoundStatus(is_sealed, request.progress)
+        )
         self._announce_progress()
 
     def check_timeouts(self) -> None:
