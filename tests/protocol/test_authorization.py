@@ -56,7 +56,7 @@ TYPES_BY_ROLES = [
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
         " CellRequest CellAppend CellAdopt CellClosed CellReply CellLogRequest CellLogReply"
         " ReceiptRequest CellView"
-        " FragmentsRequest RestoreRequest RestoreReply TaskResult",
+        " FragmentsRequest RestoreRequest TaskResult",
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}
@@ -64,6 +64,7 @@ EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in nam
 VARIANTS = [
     (Ping, {"payload": PingPayload(1, b"")}, REGISTERED),
     (Pong, {"request_id": 1}, SERVERS),
+    (FragmentsReply, {"is_restored": True}, HOLDERS),
 ]
 
 
@@ -95,7 +96,7 @@ def build_message(message_type, epoch):
     voter = epoch.layout.cells[0].other_voters[1]
     fragment = Fragment(voter, bytes(8), 0, b"")
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
-    values |= {"voter": voter, "fragment": fragment, "fragments": [fragment]}
+    values |= {"voter": voter, "fragments": [fragment]}
     values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}
     names = [field.name for field in fields(message_type) if field.required or field.name in values]
     return message_type(**{name: values.get(name) for name in names})

@@ -6,7 +6,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellRequest
-from tallynet.protocol.messages.tallying import RestoreReply
+from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
 from tests.simulation.support import (
@@ -119,7 +119,7 @@ def test_status_names_a_round_until_its_fragments_are_on_the_disk():
     simulation = start_network(10, FIXED_RATES)
     height = run_round(simulation, range(10)).decision.height
     assert get_status(simulation, 0).first_missing_round is None
-    simulation.network.lost_types.add(RestoreReply)
+    simulation.network.lost_types.add(FragmentsReply)
     simulation.wipe_peer(0)
     simulation.start_peers([0])
     assert get_status(simulation, 0).first_missing_round == 1  # it is not ready
@@ -163,7 +163,7 @@ def test_removal_of_most_holders_takes_effect_while_rounds_continue():
 def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
     simulation = start_network(4, FIXED_RATES)
     run_round(simulation, range(4))
-    simulation.network.lost_types.add(RestoreReply)
+    simulation.network.lost_types.add(FragmentsReply)
     simulation.request_removal(simulation.nodes[3].process, [0])
     simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds)
     assert list(simulation.chain.epoch.layout.leaving) == [0]
@@ -178,7 +178,7 @@ def test_repaired_fragments_are_found_after_the_network_has_grown():
         run_round(simulation, list_running_peers(simulation))
     start_peers(simulation, [1])
     remove_peers(simulation, [0])
-    simulation.network.lost_types.add(RestoreReply)  # no repair follows the joins
+    simulation.network.lost_types.add(FragmentsReply)  # no repair follows the joins
     join_peers(simulation, 30)
     simulation.network.lost_types.clear()
 

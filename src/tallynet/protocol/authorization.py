@@ -149,14 +149,13 @@ class Sender:
         )
 
     def is_custodian(self, message: tallying.FragmentsRequest | tallying.RestoreRequest) -> bool:
-        return self.index == message.voter or self._custody.is_custodian(self.index, message.voter)
+        return self._is_custodian_of(message.voter)
 
-    def is_custodian_or_refuses(self, message: tallying.RestoreReply) -> bool:
-        if (fragment := message.fragment) is None:
-            return True  # its only effect is that the sender is not asked again
-        return self.index == fragment.voter or self._custody.is_custodian(
-            self.index, fragment.voter
-        )
+    def is_fragment_source(self, message: tallying.FragmentsReply) -> bool:
+        if not message.is_restored:
+            return self.is_server(message)
+        # A refusal has no fragments. Its only effect is that the sender is not asked again.
+        return all(self._is_custodian_of(item.voter) for item in message.fragments)
 
     def is_executor(self, message: tallying.TaskResult) -> bool:
         is_valid = self._epoch.graph.is_valid_edge(message.edge)
@@ -181,6 +180,9 @@ class Sender:
             consumed == edge and self.index in custody.iterate_executors(consumer)
             for consumer, consumed in graph.list_consumers(edge.task)
         )
+
+    def _is_custodian_of(self, voter: int) -> bool:
+        return self.index == voter or self._custody.is_custodian(self.index, voter)
 
     def _serves(self, node: int, message: Message) -> bool:
         if node == ROOT_NODE:
@@ -238,9 +240,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,
     tallying.FragmentsRequest: Sender.is_custodian,
-    tallying.FragmentsReply: Sender.is_server,
+    tallying.FragmentsReply: Sender.is_fragment_source,
     tallying.RestoreRequest: Sender.is_custodian,
-    tallying.RestoreReply: Sender.is_custodian_or_refuses,
     tallying.TaskRequest: Sender.is_consumer_or_reader,
     tallying.TaskResult: Sender.is_executor,
 }

@@ -43,10 +43,6 @@ class RestoreRequest(TallyMessage, tag=44):
     unreachable: PeerSet
 
 
-class RestoreReply(TallyMessage, tag=45):
-    fragment: Fragment | None  # None: the sender reaches too few holders to rebuild any vote
-
-
 class FragmentsRequest(TallyMessage, tag=46):
     """Asks for the fragments that the receiver has stored; of any vector if `vote_id` is None."""
 
@@ -57,3 +53,6 @@ class FragmentsRequest(TallyMessage, tag=46):
 class FragmentsReply(TallyMessage, tag=47):
     voter: PeerIndex
     fragments: list[Fragment]
+    # It answers a `RestoreRequest`. Without a fragment, it refuses: the sender reaches too few
+    # holders to rebuild any vote.
+    is_restored: bool = False

@@ -14,7 +14,6 @@ from tallynet.protocol.messages.tallying import (
     ClosedSetRequest,
     FragmentsReply,
     FragmentsRequest,
-    RestoreReply,
     RestoreRequest,
     TaskRequest,
     TaskResult,
@@ -139,7 +138,7 @@ def _dispatch_to_state(height_state: HeightState, sender: int, message: TallyMes
             height_state.runner.handle_request(sender, message)
         case RestoreRequest():
             height_state.reconstruction.handle_restore_request(sender, message)
-        case RestoreReply():
+        case FragmentsReply(is_restored=True):
             height_state.reconstruction.handle_restore_reply(sender, message)
         case FragmentsReply():
             height_state.reconstruction.handle_fragments_reply(sender, message)

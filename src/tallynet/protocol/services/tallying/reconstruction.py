@@ -26,7 +26,6 @@ from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
-    RestoreReply,
     RestoreRequest,
 )
 from tallynet.protocol.placement.delegation import (
@@ -161,12 +160,12 @@ class FragmentReconstruction:
         rebuild.requests[sender, request.fragment_index] = None
         self._answer_requests(rebuild)
 
-    def handle_restore_reply(self, sender: int, reply: RestoreReply) -> None:
-        if reply.fragment is None:
+    def handle_restore_reply(self, sender: int, reply: FragmentsReply) -> None:
+        if not reply.fragments:
             self._refusers.add(sender)
             self._clock.schedule_check(self._clock.now)
         else:
-            self._store.add_fragments([reply.fragment])
+            self._store.add_fragments(reply.fragments)
 
     def handle_fragments_reply(self, sender: int, reply: FragmentsReply) -> None:
         for rebuild in list(self._rebuilds.values()):
@@ -264,10 +263,9 @@ class FragmentReconstruction:
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
         rebuild.is_lost = len(rebuild.answered.intersection(rebuild.cell.holders)) >= quorum
         if not rebuild.is_lost:  # the cause may be this peer's own links
-            refusal = RestoreReply(self._store.current_height, self._epoch.height, None)
             for peer in dict.fromkeys(peer for peer, _ in rebuild.requests):
                 self._outbox.count_mark(Mark.RESTORE_REFUSED)
-                self._outbox.send_message(peer, refusal)
+                self._send_reply(peer, rebuild.voter, [])
             rebuild.requests.clear()
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
         is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
@@ -293,7 +291,11 @@ class FragmentReconstruction:
             fragments = encode_fragments(fragments, len(rebuild.cell.holders))
         for peer, fragment_index in rebuild.requests:
             fragment = Fragment(rebuild.voter, vote_id, fragment_index, fragments[fragment_index])
-            self._outbox.send_message(
-                peer, RestoreReply(self._store.current_height, self._epoch.height, fragment)
-            )
+            self._send_reply(peer, rebuild.voter, [fragment])
         rebuild.requests.clear()
+
+    def _send_reply(self, peer: int, voter: int, fragments: list[Fragment]) -> None:
+        heights = (self._store.current_height, self._epoch.height)
+        self._outbox.send_message(
+            peer, FragmentsReply(*heights, voter, fragments, is_restored=True)
+        )
