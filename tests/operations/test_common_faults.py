@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.messages.cell_log import CellAppend, CellClosed, CellReply, CellRequest
+from tallynet.protocol.messages.cell_log import AppendReference, CellClosed, CellReply, CellRequest
 from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
@@ -24,6 +24,7 @@ from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.decision import Bootstrap
 from tallynet.protocol.roles.maintenance.catch_up import DECISIONS_PER_PAGE
+from tallynet.simulation.frames import get_fault_type
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.runtime import processes
@@ -43,7 +44,7 @@ ROUND_MESSAGE_TYPES = [
     *(AdmitRequest, Upload, StoreFragments, Receipts),
     *(CellRequest, CellReply, Admission, CellClosed),
     *(CellReport, TaskResult, RelayRequest, RelayReply),
-    *(CellAppend, Decided),
+    *(AppendReference, Decided),
 ]
 
 
@@ -170,7 +171,7 @@ def test_one_lost_message_loses_no_vote(message_type):
     lost_messages = []
 
     def lose_first_message(source, destination, frame):
-        if not lost_messages and message_type in (types := list(map(type, frame))):
+        if not lost_messages and message_type in (types := list(map(get_fault_type, frame))):
             lost_messages.append(frame.pop(types.index(message_type)))
 
     filter_frames(simulation, lose_first_message)

@@ -54,7 +54,7 @@ TYPES_BY_ROLES = [
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
-        " CellRequest CellAppend CellAdopt CellClosed CellReply CellLogRequest CellLogReply"
+        " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
         " ReceiptRequest CellView"
         " FragmentsRequest RestoreRequest TaskResult",
     ),

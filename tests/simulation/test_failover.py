@@ -12,7 +12,12 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import MAX_REDIRECTION_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellClosed, CellRequest
+from tallynet.protocol.messages.cell_log import (
+    AppendReference,
+    CellClosed,
+    CellRequest,
+    LogReference,
+)
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import RestoreRequest
@@ -20,6 +25,7 @@ from tallynet.protocol.placement import layout
 from tallynet.protocol.records.cell_log import CellEntry, compute_log_hash
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
+from tallynet.simulation.frames import get_fault_type
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.protocol.support import PeerParts
@@ -224,7 +230,9 @@ def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_
         1, peer.tag_message(CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0]))), now
     )
     log_hash = compute_log_hash(logs[adopted_voter])
-    peer.handle_message(2, peer.tag_message(CellAdopt(2, Ballot(101, 2, 0), 1, log_hash)), now)
+    peer.handle_message(
+        2, peer.tag_message(CellRequest(2, LogReference(Ballot(101, 2, 0), 1, log_hash))), now
+    )
 
     state = read_acceptor_state(peer._disk, 2, CELL_LOG)
     assert (state.promised.counter, state.log.entries) == (101, logs[0])
@@ -240,7 +248,7 @@ def test_cell_leader_repeats_no_entry_while_replies_arrive():
     cuts = [Cut(source, PeerSet.from_indices([peer]), is_buffering=True) for peer in holders]
 
     def delay_entry(_, destination, frame):
-        if any(isinstance(message, CellAppend) for message in frame):
+        if AppendReference in map(get_fault_type, frame):
             simulation.network.cuts.append(cuts[holders.index(destination)])
 
     simulation.hooks.on_send.append(delay_entry)

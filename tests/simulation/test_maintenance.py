@@ -5,7 +5,7 @@ import pytest
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.cell_log import CellAdopt, CellAppend, CellRequest
+from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
@@ -86,7 +86,7 @@ def test_restored_holder_does_not_recover_from_holders_without_the_admission(is_
 
     def lose_entries(_, destination, frame):
         if destination in uninformed:
-            frame[:] = [m for m in frame if type(m) not in (CellAdopt, CellAppend, CellRequest)]
+            frame[:] = [m for m in frame if type(m) is not CellRequest]
 
     simulation.hooks.on_send.insert(0, lose_entries)
     admit_votes(simulation, [first])

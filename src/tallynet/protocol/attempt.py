@@ -11,8 +11,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.cell_log import (
-    CellAdopt,
-    CellAppend,
     CellClosed,
     CellReply,
     CellRequest,
@@ -174,8 +172,6 @@ class Attempt:
             CarryRequest: self._migration.handle_request,
             CarryReply: self.cell_leader.handle_carry_reply,
             CellRequest: self.holder.handle_request,
-            CellAppend: self.holder.handle_append,
-            CellAdopt: self.holder.handle_adoption,
             CellReply: self.cell_leader.handle_log_reply,
             CellClosed: self.holder.handle_closed,
             CellReport: self._route_report,

@@ -224,8 +224,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.CellView: Sender.is_cell_leader,
     dispersal.CarryRequest: Sender.is_cell_leader,
     cell_log.CellRequest: Sender.is_cell_leader,
-    cell_log.CellAppend: Sender.is_cell_leader,
-    cell_log.CellAdopt: Sender.is_cell_leader,
     cell_log.CellClosed: Sender.is_cell_leader,
     # Between the cells and the proposer.
     reports.CellReport: Sender.is_server_or_reporting_voter,

@@ -13,10 +13,10 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     StoreFragments,
 )
-from tallynet.protocol.messages.frames import MESSAGE_TYPES
 from tallynet.protocol.messages.history import Decided
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.divergence import start_diverged_process
+from tallynet.simulation.frames import FAULT_TYPES, get_fault_type
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
@@ -24,7 +24,7 @@ from tallynet.simulation.scenario import Fault, LinkFaults, build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
-_TRIGGERS: list[type | Table] = [*MESSAGE_TYPES, *Table]
+_TRIGGERS: list[type | Table] = [*FAULT_TYPES, *Table]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
 _MAX_SNAPSHOT_COUNT = 6  # for each node
@@ -119,7 +119,9 @@ class FaultInjector:
     def _handle_send(self, process: Process, _: int, frame: list[Message]) -> None:
         if self._armed:
             for message in frame:
-                self._fire_trigger(type(message), process.node, self._scenario.max_latency_seconds)
+                self._fire_trigger(
+                    get_fault_type(message), process.node, self._scenario.max_latency_seconds
+                )
 
     def _handle_write(self, process: Process, batch: WriteBatch) -> None:
         if not self._is_active:
@@ -291,7 +293,7 @@ class FaultInjector:
             frame[0] = replace(message, fragments=[first._replace(data=CORRUPT_FRAGMENT), *others])
 
     def _lose_message_type(self, _: Node) -> None:
-        message_type, network = self._random.choice(MESSAGE_TYPES), self._simulation.network
+        message_type, network = self._random.choice(FAULT_TYPES), self._simulation.network
         self._simulation.hooks.add_note(f"each {message_type.__name__} is lost")
         network.lost_types.add(message_type)
         self._call_later(self._draw_duration(), partial(network.lost_types.discard, message_type))

@@ -5,10 +5,19 @@ from dataclasses import dataclass
 from typing import Any
 
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES, encode_messages
+from tallynet.protocol.messages.cell_log import AppendReference, CellRequest, LogReference
+from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES, MESSAGE_TYPES, encode_messages
 
 HANDSHAKE = "(handshake)"
 RETRANSMISSION = "(retransmission)"
+FAULT_TYPES: tuple[type, ...] = (*MESSAGE_TYPES, AppendReference, LogReference)
+
+
+def get_fault_type(message: Message) -> type:
+    """Return the type by which a fault selects `message`. References are selected separately."""
+    if type(message) is CellRequest and type(message.request) in (AppendReference, LogReference):
+        return type(message.request)
+    return type(message)
 
 
 class Frame:

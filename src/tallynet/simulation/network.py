@@ -11,7 +11,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import decode_messages, encode_frames
 from tallynet.protocol.messages.relay import RelayChunk
-from tallynet.simulation.frames import Frame
+from tallynet.simulation.frames import Frame, get_fault_type
 from tallynet.simulation.link import Link
 from tallynet.simulation.node import FRAME_SECONDS, Environment, Hooks, Node, Process
 from tallynet.simulation.scenario import LinkFaults
@@ -125,7 +125,7 @@ class Network:
         if loss_probability and self.random.random() < loss_probability:
             return
         if self.lost_types:
-            messages = [message for message in messages if type(message) not in self.lost_types]
+            messages = [item for item in messages if get_fault_type(item) not in self.lost_types]
         encodings = encode_frames(messages)
         is_shared = len(encodings) == 1 and not self._scenario.is_encoded
         for data in encodings:

@@ -1,16 +1,14 @@
 """The replication of a cell's log."""
 
+from msgspec import Struct
+
 from tallynet.consensus.messages import Ballot, Log, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.messages.base import AttemptMessage, TallyMessage
 
 
-class CellRequest(AttemptMessage, tag=20):
-    request: Request
-
-
-class CellAppend(AttemptMessage, tag=34):
+class AppendReference(Struct, frozen=True, array_like=True, tag=2):
     """An Accept of one entry, without the vote ids: the receiver has them with its fragments."""
 
     ballot: Ballot
@@ -20,12 +18,19 @@ class CellAppend(AttemptMessage, tag=34):
     entry_hash: bytes
 
 
-class CellAdopt(AttemptMessage, tag=37):
+class LogReference(Struct, frozen=True, array_like=True, tag=3):
     """An Accept of the first `length` entries, which the receiver has from an earlier ballot."""
 
     ballot: Ballot
     length: Natural
     log_hash: bytes
+
+
+AcceptorRequest = Request | AppendReference | LogReference
+
+
+class CellRequest(AttemptMessage, tag=20):
+    request: AcceptorRequest
 
 
 class CellReply(AttemptMessage, tag=21):

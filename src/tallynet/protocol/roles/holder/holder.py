@@ -2,18 +2,19 @@
 
 import math
 
-from tallynet.consensus.messages import NO_BALLOT, Accept, Reply
+from tallynet.consensus.messages import NO_BALLOT, Accept, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import (
-    CellAdopt,
-    CellAppend,
+    AcceptorRequest,
+    AppendReference,
     CellClosed,
     CellReply,
     CellRequest,
+    LogReference,
 )
 from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
@@ -88,35 +89,18 @@ class Holder:
         def send_reply(reply: Reply) -> None:
             self._outbox.send_message(sender, CellReply(self._height, reply))
 
-        if isinstance(message.request, Accept):
-            check_entries(message.request.entries, self._cell.voters)
+        if (request := self._resolve_request(message.request)) is None:
+            return
+        if isinstance(request, Accept):
+            check_entries(request.entries, self._cell.voters)
         previous_log = self._acceptor.state.log
         self._store.save_fragments()  # they share the acceptor's fsync
-        self._acceptor.handle_request(message.request, send_reply)
+        self._acceptor.handle_request(request, send_reply)
         if (log := self._acceptor.state.log) is not previous_log:
             admissions = CellState(log.entries).admissions
             self._reporter.discard_votes(admissions)
             self._standby.set_admissions(admissions)
         self._report_last_votes()
-
-    def handle_append(self, sender: int, append: CellAppend) -> None:
-        """An entry that cannot be completed counts as lost, so the leader sends it in full."""
-        vote_ids = dict(self._store.fragments.keys())
-        admissions = {voter: vote_ids[voter] for voter in append.voters if voter in vote_ids}
-        entry = encode_value(CellEntry(admissions, append.is_close))
-        if compute_entry_hash(entry) == append.entry_hash:
-            accept = Accept(append.ballot, append.start, (entry,))
-            self.handle_request(sender, CellRequest(self._height, accept))
-        else:
-            self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
-
-    def handle_adoption(self, sender: int, message: CellAdopt) -> None:
-        """If the log differs, the reply has length 0, and the leader sends its log in full."""
-        entries = self._acceptor.state.log.entries[: message.length]
-        if compute_log_hash(entries) != message.log_hash:
-            self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
-            entries = ()
-        self.handle_request(sender, CellRequest(self._height, Accept(message.ballot, 0, entries)))
 
     def handle_closed(self, sender: int, message: CellClosed) -> None:
         log = self._acceptor.state.log
@@ -148,6 +132,26 @@ class Holder:
         if self._clock.check_deadline(self._counting_time):
             self._counting_time = math.inf
             self._runner.prepare_counting()
+
+    def _resolve_request(self, request: AcceptorRequest) -> Request | None:
+        """Replace a reference by its entries. The leader sends them in full if that fails."""
+        match request:
+            case AppendReference(ballot, start, voters, is_close, entry_hash):
+                vote_ids = dict(self._store.fragments.keys())
+                admissions = {voter: vote_ids[voter] for voter in voters if voter in vote_ids}
+                entry = encode_value(CellEntry(admissions, is_close))
+                if compute_entry_hash(entry) == entry_hash:
+                    return Accept(ballot, start, (entry,))
+                self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+                return None  # the request counts as lost
+            case LogReference(ballot, length, log_hash):
+                entries = self._acceptor.state.log.entries[:length]
+                if compute_log_hash(entries) == log_hash:
+                    return Accept(ballot, 0, entries)
+                self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
+                return Accept(ballot, 0, ())  # a promise, whose reply has length 0
+            case _:
+                return request
 
     def _report_last_votes(self) -> None:
         ballot = self._acceptor.state.promised

@@ -10,13 +10,13 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import (
-    CellAdopt,
-    CellAppend,
+    AcceptorRequest,
+    AppendReference,
     CellClosed,
     CellReply,
     CellRequest,
+    LogReference,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import (
@@ -80,17 +80,16 @@ class CellReplicator:
         leader.append_entry(encoded_entry)
         voters = PeerSet.from_indices(entry.admissions)
         entry_hash = compute_entry_hash(encoded_entry)
-        append = CellAppend(self._height, leader.ballot, start, voters, entry.is_close, entry_hash)
+        append = AppendReference(leader.ballot, start, voters, entry.is_close, entry_hash)
         for holder in self._cell.holders:  # fastest first
             if not self._detector.watch_peer(holder):
                 continue
-            message: Message = append
+            request: AcceptorRequest = append
             if start and not self._has_been_sent(holder, start):  # it has missed entries
-                accept = leader.build_accept(self._lengths.get(holder, 0))
-                message = CellRequest(self._height, accept)
+                request = leader.build_accept(self._lengths.get(holder, 0))
             elif holder not in informed_holders:
-                message = CellRequest(self._height, leader.build_accept(start))
-            self._send_message(holder, message, start + 1)
+                request = leader.build_accept(start)
+            self._send_request(holder, request, start + 1)
         self._progress_time = self._clock.now
 
     def stop_leading(self) -> None:
@@ -142,23 +141,23 @@ class CellReplicator:
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_RESENT)
                 request = leader.build_accept(length or 0)
-            self._send_message(holder, CellRequest(self._height, request), len(leader.entries))
+            self._send_request(holder, request, len(leader.entries))
 
-    def _send_message(self, holder: int, message: Message, log_length: int) -> None:
+    def _send_request(self, holder: int, request: AcceptorRequest, log_length: int) -> None:
         self._sent[holder] = (self._detector.get_session(holder), log_length)
-        self._outbox.send_message(holder, message)
+        self._outbox.send_message(holder, CellRequest(self._height, request))
 
     def _start_ballot(self) -> None:
         state = self._acceptor.state
         ballot = self._ballots.create_ballot(state.promised)
         self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
-        self._send_to_holders(CellRequest(self._height, self._leader.prepare), log_length=0)
+        self._send_to_holders(self._leader.prepare, log_length=0)
 
-    def _send_to_holders(self, message: Message, log_length: int) -> None:
+    def _send_to_holders(self, request: AcceptorRequest, log_length: int) -> None:
         self._progress_time, self._sent = self._clock.now, {}
         for holder in self._cell.holders:  # fastest first
             if self._detector.watch_peer(holder):
-                self._send_message(holder, message, log_length)
+                self._send_request(holder, request, log_length)
 
     def _check_quorums(self, leader: Leader) -> None:
         leader.check_quorums(self._detector.suspected)
@@ -167,8 +166,8 @@ class CellReplicator:
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
                 log_hash = compute_log_hash(leader.entries)
-                message = CellAdopt(self._height, leader.ballot, len(leader.entries), log_hash)
-                self._send_to_holders(message, len(leader.entries))
+                reference = LogReference(leader.ballot, len(leader.entries), log_hash)
+                self._send_to_holders(reference, len(leader.entries))
         if leader.commit_length <= self._applied_length:
             return
         added: Admissions = {}
