@@ -20,7 +20,7 @@ from tallynet.protocol.messages.cell_log import (
 )
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import CellReport
-from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.protocol.messages.tallying import ClosedSetReply, RestoreRequest
 from tallynet.protocol.placement import layout
 from tallynet.protocol.records.cell_log import CellEntry, compute_log_hash
 from tallynet.protocol.records.serialization import encode_value
@@ -99,11 +99,19 @@ def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
 
 def test_holder_that_missed_the_close_keeps_the_closed_set():
     simulation = start_network(5)
-    simulation.network.lost_types = {CellClosed}
-    run_round(simulation, range(5))
-    simulation.scheduler.advance_time(1)
+    epoch = simulation.chain.epoch
+    leader = next(epoch.layout.cells[0].iterate_leaders(epoch.height))
+    *_, holder = (peer for peer in epoch.layout.cells[0].holders if peer != leader)
 
-    assert all(node.storage.read_rows(Table.CLOSED_SET, 2) for node in simulation.nodes.values())
+    def lose_closed_set(_, destination, frame):  # so its own log is its only source
+        if destination == holder:
+            frame[:] = [item for item in frame if type(item) not in (CellClosed, ClosedSetReply)]
+
+    simulation.hooks.on_send.insert(0, lose_closed_set)
+    run_round(simulation, range(5))
+    simulation.scheduler.advance_time(2 * simulation.scenario.timing.warm_up_delay_seconds)
+
+    assert simulation.nodes[holder].storage.read_rows(Table.CLOSED_SET, epoch.height)
 
 
 def test_cell_leaders_that_suspect_all_voters_do_not_shrink_the_next_layout():

@@ -40,6 +40,8 @@ def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
     simulation.start_peers(range(3))
     simulation.request_removal(simulation.nodes[6].process, [3, 4])
     simulation.scheduler.advance_time(60)
+    assert len(simulation.registered) == 7
+    assert not simulation.chain.epoch.layout.leaving  # it is refused, not only handing data over
     simulation.network.lost_types = set()
     simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS)
 

@@ -1,6 +1,6 @@
 """The forwarders between the cell leaders and the proposer."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -74,9 +74,17 @@ def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
     simulation.stop_peers(range(7))
     submit_votes(simulation, range(7, 16))
     simulation.scheduler.advance_time(60)
-    message_counts = count_sent_messages(simulation)
+    counts = Counter()
+
+    def count_reports(process, destination, frame):
+        reports = (message for message in frame if isinstance(message, CellReport))
+        counts.update((process.index, destination, r.level, min(r.cells)) for r in reports)
+
+    simulation.hooks.on_send.append(count_reports)
     simulation.scheduler.advance_time(30)
-    assert 0 < message_counts[CellReport] < 3_000
+    # A hop repeats a report on its own timer or after a change, not for each copy that it receives.
+    timer_count = 30 / simulation.scenario.timing.retry_delay_seconds
+    assert 0 < counts.total() <= len(counts) * timer_count
 
 
 def test_proposer_gets_reports_only_as_merged_by_its_children(simulation):

@@ -1,6 +1,6 @@
 """Limits on what a phase of a run may cost. They catch storms and loops, not small regressions.
 
-The constants are at least five times the 99th percentile of the seeds; see journal/testbed.md.
+The constants are at least five times the 99th percentile of seeds; see journal/one-simulator.md.
 """
 
 import contextlib

@@ -1,0 +1,31 @@
+# One black-box harness
+
+All timings are from a machine that had other load.
+
+## Problem
+
+The published figures came from a harness outside the repository, and `benchmarks/hosts` was a second one with its own
+checker. Neither could run 40,000 peers.
+
+## Choices
+
+- **One driver for a host's share of the peers.** One machine is the case of one host, with the link emulator. Hosts exchange
+  nothing: a round starts when the host's peers have the previous labels, and not before its time on a schedule. The soak became
+  a workload. It lost its one-way partitions, which the emulator lacks and the simulator has.
+- **Votes are a pure function of round, peers and probes**, so the checker can generate any part again. Above 2,200 peers it counts
+  only the tally rows that were read. Rejected: each host records a partial tally (about 60 MB at 40,000 peers, calculated), or
+  a linear fingerprint of each vote (small, but a second mechanism beside the full count).
+- **Which of a peer's vectors was counted.** One harness solved for it by least squares; the other gave every vote an identifier
+  on probe 0, which limits a run to 8,000 peers. Now only the unusual vectors have one, in the first 8 probes.
+- **Size.** Participants are stored as differences, repeated status polls are dropped, and three hosts in turn save a round's
+  labels. One host with 250 peers and 6 rounds wrote 142 KB, so 160 would write 23 MB. Loading and checking a synthetic history
+  of 40,000 peers and 6 rounds took 33 s. Deriving one host's share of that network took 8 s.
+- **A mistake:** the driver first waited for a joining peer's labels. That peer waited for the round that the driver held up,
+  so two rounds of a soak took 69 and 80 s. A peer now counts as affected until it has joined.
+- **A mistake:** a rule said that a round is final every 90 s, but workloads delay their votes by 60 s. It now counts from the
+  last submit.
+- **A mistake:** `carry_over` first forced its abort by killing two thirds of a cell. It passed at 40 peers, but at most sizes
+  that leaves too few fragments to rebuild a vote. A join below the quorum now forces the abort, and costs no holder.
+
+The two harnesses agree: `live_fleet` at 30 peers, run side by side, took 3.9, 1.2 and 5.6 s here and 4.0, 1.1 and 6.2 s there.
+The checks can fail: release 0.1.0 fails the `repair` workload, whose second round stalls, and `tests/harness/` breaks each rule in a synthetic history.
