@@ -98,7 +98,7 @@ def test_shared_suspicion_yields_to_a_recent_message_and_expires(parts):
     detector.record_message(2)
     detector.adopt_suspicions(PeerSet.from_indices([0, 1, 2, 3]))
     assert [detector.watch_peer(peer) for peer in (0, 1, 2)] == [True, False, True]
-    run_ticks(parts, parts.timing.shared_suspicion_lifetime_seconds + TICK_SECONDS)
+    run_ticks(parts, parts.timing.demand_lease_seconds + TICK_SECONDS)
     assert detector.watch_peer(3)
 
 

@@ -138,7 +138,7 @@ class ChangeVerifier:
 
     def _list_unverified(self, claims: Sequence[Claim]) -> list[Claim]:
         if claims:
-            self._verified_expiry = self._clock.now + self._timing.verified_change_lifetime_seconds
+            self._verified_expiry = self._clock.now + self._timing.demand_lease_seconds
         return [claim for claim in claims if _build_cache_key(*claim) not in self._verified]
 
 

@@ -173,7 +173,7 @@ class FailureDetector:
         """
         now = self._clock.now
         if peers:
-            if now > self._report_start_time + self._timing.shared_suspicion_lifetime_seconds:
+            if now > self._report_start_time + self._timing.demand_lease_seconds:
                 self._reported, self._report_start_time = NO_PEERS, now
             self._reported, self._report_time = self._reported | peers, now
 
@@ -264,7 +264,7 @@ class FailureDetector:
 
     def _adopt_suspicion(self, peer: int) -> None:
         # Reports about a peer that has returned stay in circulation for a while.
-        lease = self._timing.shared_suspicion_lifetime_seconds
+        lease = self._timing.demand_lease_seconds
         start_time = self._return_times.get(peer, -math.inf) + lease
         is_current = start_time <= self._clock.now < self._report_time + lease
         was_heard = self.was_heard_since(

@@ -11,7 +11,7 @@ _ASCENDING_SEQUENCES = (
     # A request is repeated before its receiver forgets it, and before a backup acts on it.
     ("retry_delay", "max_retry_delay", "max_request_gap", "takeover_delay", "demand_lease"),
     # Receipts are requested before they are missed.
-    ("batch_interval", "receipt_timeout", "first_receipt_timeout"),
+    ("batch_interval", "receipt_timeout", "transfer_timeout"),
     # A lasting loss is reported again before the last report expires.
     ("retry_delay", "loss_report_lifetime"),
     # An abort follows several polls.
@@ -34,7 +34,8 @@ class Timing:
     # The first retransmission of a request. The delay doubles up to `max_retry_delay_seconds`.
     retry_delay_seconds: float = 2.0
     max_retry_delay_seconds: float = 8.0
-    # Work that was requested is dropped unless the request is repeated within this time.
+    # The state of a request (work, adopted suspicions, verified signatures) is dropped unless the
+    # request is repeated within this time.
     demand_lease_seconds: float = 20.0
     # Delegates batch the votes that arrive this soon after the first one of their cell.
     burst_window_seconds: float = 0.8
@@ -98,11 +99,6 @@ class Timing:
         return 0.75 * self.ping_timeout_seconds
 
     @property
-    def shared_suspicion_lifetime_seconds(self) -> float:
-        """How long another peer's suspicion is adopted."""
-        return self.demand_lease_seconds
-
-    @property
     def return_window_seconds(self) -> float:
         """A suspected peer is pinged rarely, so a heal takes this long to show in full."""
         return 2 * self.ping_timeout_seconds
@@ -118,11 +114,6 @@ class Timing:
         return 2 * self.retry_delay_seconds
 
     @property
-    def bulk_retry_delay_seconds(self) -> float:
-        """The first retransmission of fragments or of a task output."""
-        return self.ping_timeout_seconds
-
-    @property
     def proposal_retry_delay_seconds(self) -> float:
         """The first retransmission of a proposal, whose labels take seconds to reach a subtree."""
         return self.max_retry_delay_seconds
@@ -131,11 +122,6 @@ class Timing:
     def redirection_retry_delay_seconds(self) -> float:
         """The first retransmission of a request to move fragments to reachable holders."""
         return self.demand_lease_seconds
-
-    @property
-    def first_receipt_timeout_seconds(self) -> float:
-        """A vote's first receipt follows a whole upload."""
-        return self.ping_timeout_seconds
 
     @property
     def receipt_timeout_seconds(self) -> float:
@@ -149,7 +135,7 @@ class Timing:
 
     @property
     def transfer_timeout_seconds(self) -> float:
-        """A proposal whose chunks have stopped for this long gives way to a higher ballot."""
+        """How long an upload, fragments, a task output or a proposal's next chunk may take."""
         return self.ping_timeout_seconds
 
     @property
@@ -190,11 +176,6 @@ class Timing:
     @property
     def measurement_timeout_seconds(self) -> float:
         """How long the uplink meter waits for the replies of a sample."""
-        return self.demand_lease_seconds
-
-    @property
-    def verified_change_lifetime_seconds(self) -> float:
-        """How long verified signatures are cached after their last use."""
         return self.demand_lease_seconds
 
     @property

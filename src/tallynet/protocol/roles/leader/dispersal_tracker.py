@@ -118,7 +118,7 @@ class DispersalTracker:
             if not self._detector.watch_peer(announcer):
                 continue
             receipts = self._receipts[voter, vote_id]
-            timeout = self._timing.first_receipt_timeout_seconds
+            timeout = self._timing.transfer_timeout_seconds
             if receipts.own_bitmap:
                 timeout = self._timing.receipt_timeout_seconds
             is_stalled = self._clock.now > receipts.progress_time + timeout

@@ -230,7 +230,7 @@ class FragmentReconstruction:
             for peer in pending:
                 rebuild.request_times.setdefault(peer, self._clock.now)
                 if rebuild.retries.should_transmit(
-                    peer, peer, self._timing.bulk_retry_delay_seconds
+                    peer, peer, self._timing.transfer_timeout_seconds
                 ):
                     self._outbox.send_message(peer, request)
                     if peer not in rebuild.cell.rule.members:

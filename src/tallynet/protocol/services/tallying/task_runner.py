@@ -364,7 +364,7 @@ class TaskRunner:
                     self._add_input(edge, job.output.select_edge(edge))
             # A request can cross the output in transit, so an early repeat is ignored.
             elif self._retries.should_transmit(
-                (peer, edge, job_id), peer, self._timing.bulk_retry_delay_seconds
+                (peer, edge, job_id), peer, self._timing.transfer_timeout_seconds
             ):
                 output, heights = (
                     job.output.select_edge(edge),
