@@ -193,7 +193,7 @@ SEEDED_BUGS = {
                 Proposer.handle_freshness_request,
                 "self._take_role()",
                 "self._take_role(); height = self._epoch.height;"
-                " height > 1 and self._freshness_requests.send_replies"
+                " height > 1 and self._prover.requests.send_replies"
                 "(2**62, height, height, NO_PEERS)",
             )
         ],

@@ -1,4 +1,4 @@
-"""The proposer ends an attempt with one decision, and confirms the freshness of new processes.
+"""The proposer runs the ballots that end an attempt with one decision.
 
 It *polls* the fleet with phase 1: a quorum that has accepted nothing proves that the height is
 undecided, and the answers show which peers are reachable. Until it proposes, it repeats one ballot.
@@ -32,24 +32,15 @@ from tallynet.protocol.records.decision import (
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
-from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 from tallynet.protocol.replication.role_requests import RoleRequests
+from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
+from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
-from tallynet.protocol.services.membership.pending_changes import (
-    Changes,
-    FleetState,
-    PendingChanges,
-)
+from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
-
-# A wiped peer counts for no majority until the next height. So an attempt is renewed once they are
-# this share of the reachable peers beyond a majority: 20% of a large fleet that is all reachable.
-RENEWAL_WIPED_PERCENT = 40
-# While the number of reachable peers grows by this share, a blocked attempt may yet recover.
-RECOVERY_GROWTH_PERCENT = 2
 
 
 class Proposer:
@@ -75,9 +66,10 @@ class Proposer:
         self._child_level = router.top_level - 1
         self._changes = PendingChanges(environment, height_state.epoch)
         self._requests = RoleRequests(environment, detector)
-        self._wiped = NO_PEERS  # a peer that is wiped for a height stays so
-        self._is_renewing = False
-        self._tolerated = NO_PEERS  # the wiped peers, once a whole poll has found them few enough
+        self._prover = FreshnessProver(environment, self._epoch)
+        self._policy = AbortPolicy(
+            environment, self._epoch, self.supervisor, self._changes, self._prover
+        )
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
         self._poll_number = 0
@@ -87,13 +79,6 @@ class Proposer:
         self._is_poll_complete = False
         self._is_blocked = False
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
-        self._freshness_requests = FreshnessRequests(environment)
-        self._polled_number = 0  # of the last request that arrived before the current poll
-        self._confirmed = NO_PEERS  # at the bootstrap height: the peers that have a proof
-        # Since when polls have found a quorum, of about this size, while there was cause to end
-        # the attempt without a result.
-        self._stable_time = math.inf
-        self._stable_count = 0
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -110,7 +95,7 @@ class Proposer:
             self._clock.schedule_check(self._clock.now)
 
     def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
-        self._freshness_requests.add_request(sender, request)
+        self._prover.requests.add_request(sender, request)
         self._take_role()
         self._clock.schedule_check(self._ballots.start_time)
         self._refuse_if_blocked(sender, NO_PEERS)
@@ -120,9 +105,8 @@ class Proposer:
         self._take_role()
 
     def check_timeouts(self) -> None:
-        self._freshness_requests.discard_expired()
-        has_freshness_work = self._freshness_requests or self._confirmed or self._is_renewing
-        if not (self.supervisor.is_voting or has_freshness_work or self._changes):
+        self._prover.requests.discard_expired()
+        if not (self.supervisor.is_voting or self._prover.has_work or self._changes):
             return
         self._clock.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
@@ -151,7 +135,7 @@ class Proposer:
     def _needs_poll(self) -> bool:
         if self._poll is not None or self._leader is None:
             return self._poll is None
-        is_due = bool(self._freshness_requests) or self._stable_time < math.inf
+        is_due = bool(self._prover.requests) or self._policy.is_waiting
         is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
@@ -166,7 +150,7 @@ class Proposer:
         self._ballots.delay_poll()
         self._poll = Leader(self._ballot, self._epoch.layout.fleet_rule, state.log)
         self._poll_number += 1
-        self._polled_number = self._freshness_requests.last_number
+        self._prover.handle_poll_start()
         self._is_poll_complete = False
         self._broadcast_request(self._poll.prepare, self._poll_number)
 
@@ -203,7 +187,8 @@ class Proposer:
             self._ballot = None
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
-            self._stable_time, self._is_blocked = math.inf, True
+            self._is_blocked = True
+            self._policy.reset_timeout()
             self.supervisor.record_poll(has_quorum=False)
             self._ballots.delay_ballot()
             self._abandon_ballot()
@@ -215,16 +200,8 @@ class Proposer:
 
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.supervisor.record_poll(has_quorum=True)
-        self._wiped |= responders.wiped
         self._is_poll_complete = is_complete
-        if is_complete and self._wiped:
-            spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
-            self._is_renewing = 100 * len(self._wiped) >= RENEWAL_WIPED_PERCENT * spare_count
-            self._tolerated = NO_PEERS if self._is_renewing else self._wiped
-        height = self._epoch.height
-        self._confirmed |= self._freshness_requests.send_replies(
-            self._polled_number, height, height, self._tolerated
-        )
+        self._prover.handle_poll_quorum(responders, is_complete)
         self._clock.schedule_check(self._clock.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
@@ -247,13 +224,14 @@ class Proposer:
             if self.supervisor.is_quorum_reachable:
                 reachable = self.supervisor.reachable
         elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
-            outcome = self._build_bootstrap(reachable)
+            outcome = self._policy.build_bootstrap(reachable)
         elif self._is_poll_complete:
-            outcome = self._build_abort(leader)
+            outcome = self._policy.build_abort(self._describe_fleet(leader, reachable))
         if outcome is None:
             return
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
-        joins, nonces, removals, leaving = self._select_changes(leader, reachable)
+        fleet = self._describe_fleet(leader, reachable)
+        joins, nonces, removals, leaving = self._changes.select_changes(fleet)
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(
             *epoch.position,
@@ -276,56 +254,8 @@ class Proposer:
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_accept(leader)
 
-    def _select_changes(self, leader: Leader, reachable: PeerSet) -> Changes:
-        return self._changes.select_changes(self._describe_fleet(leader, reachable))
-
     def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
         return FleetState(reachable, leader.promised, self._lacking_labels, self._taking_over)
-
-    def _build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
-        # A process that is confirmed before this decision is fresh for round 1.
-        is_complete = reachable == self._epoch.registry.indices == self._confirmed
-        if is_complete or self._is_stable(reachable, self._timing.bootstrap_timeout_seconds):
-            return Bootstrap()
-        return None
-
-    def _build_abort(self, leader: Leader) -> Abort | None:
-        cause = self.supervisor.find_abort_cause() or self._find_cause_to_renew(leader)
-        if cause is None:
-            self._stable_time = math.inf
-            return None
-        timeout = self._timing.abort_timeout_seconds
-        # A cell's report lags behind a heal, but then some leader reports returned voters.
-        if cause[0] is Mark.ABORTED_FOR_CELL and not self.supervisor.returned_count:
-            timeout = self._timing.cell_abort_timeout_seconds
-        if self._is_stable(leader.promised.members, timeout):
-            self._outbox.count_mark(cause[0])
-            return Abort(cause[1])
-        return None
-
-    def _find_cause_to_renew(self, leader: Leader) -> tuple[Mark, str] | None:
-        """Return why an attempt that is waiting for votes should be replaced by a new one."""
-        if self._is_renewing and not self.supervisor.is_closing:
-            return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {len(self._wiped)}"
-        if self.supervisor.has_quorum:
-            return None
-        delay = self._timing.membership_delay_seconds if self.supervisor.is_voting else 0
-        if not self._changes or self._clock.now < self._changes.start_time + delay:
-            return None
-        if self._changes.key_orders:
-            return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
-        changes = self._select_changes(leader, leader.promised.members)
-        if changes.joins or changes.removals or changes.leaving - self._epoch.layout.leaving:
-            return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
-        return None
-
-    def _is_stable(self, reachable: PeerSet, timeout: float) -> bool:
-        """Return whether polls have found about this many peers for `timeout` seconds."""
-        now = self._clock.now
-        has_grown = 100 * len(reachable) > (100 + RECOVERY_GROWTH_PERCENT) * self._stable_count
-        if self._stable_time == math.inf or has_grown:
-            self._stable_time, self._stable_count = now, len(reachable)
-        return now >= self._stable_time + timeout
 
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None

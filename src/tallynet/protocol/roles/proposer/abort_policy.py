@@ -1,0 +1,91 @@
+"""Decides when a height ends without a result: with an `Abort`, or with the `Bootstrap`."""
+
+import math
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.records.decision import Abort, Bootstrap
+from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
+
+# While the number of reachable peers grows by this share, a blocked attempt may yet recover.
+RECOVERY_GROWTH_PERCENT = 2
+
+
+class AbortPolicy:
+    def __init__(
+        self,
+        environment: Environment,
+        epoch: Epoch,
+        supervisor: Supervisor,
+        changes: PendingChanges,
+        prover: FreshnessProver,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._epoch = epoch
+        self._supervisor = supervisor
+        self._changes = changes
+        self._prover = prover
+        # Since when polls have found a quorum, of about this size, while there was cause to end
+        # the attempt without a result.
+        self._stable_time = math.inf
+        self._stable_count = 0
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a timeout is running, during which polls must keep finding a quorum."""
+        return self._stable_time < math.inf
+
+    def reset_timeout(self) -> None:
+        self._stable_time = math.inf
+
+    def build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
+        # A process that is confirmed before this decision is fresh for round 1.
+        is_complete = reachable == self._epoch.registry.indices == self._prover.confirmed
+        if is_complete or self._is_stable(reachable, self._timing.bootstrap_timeout_seconds):
+            return Bootstrap()
+        return None
+
+    def build_abort(self, fleet: FleetState) -> Abort | None:
+        cause = self._supervisor.find_abort_cause() or self._find_cause_to_renew(fleet)
+        if cause is None:
+            self.reset_timeout()
+            return None
+        timeout = self._timing.abort_timeout_seconds
+        # A cell's report lags behind a heal, but then some leader reports returned voters.
+        if cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
+            timeout = self._timing.cell_abort_timeout_seconds
+        if self._is_stable(fleet.reachable, timeout):
+            self._outbox.count_mark(cause[0])
+            return Abort(cause[1])
+        return None
+
+    def _find_cause_to_renew(self, fleet: FleetState) -> tuple[Mark, str] | None:
+        """Return why an attempt that is waiting for votes should be replaced by a new one."""
+        if self._prover.is_renewing and not self._supervisor.is_closing:
+            wiped_count = len(self._prover.wiped)
+            return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {wiped_count}"
+        if self._supervisor.has_quorum:
+            return None
+        delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
+        if not self._changes or self._clock.now < self._changes.start_time + delay:
+            return None
+        if self._changes.key_orders:
+            return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
+        changes = self._changes.select_changes(fleet)
+        if changes.joins or changes.removals or changes.leaving - self._epoch.layout.leaving:
+            return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
+        return None
+
+    def _is_stable(self, reachable: PeerSet, timeout: float) -> bool:
+        """Return whether polls have found about this many peers for `timeout` seconds."""
+        now = self._clock.now
+        has_grown = 100 * len(reachable) > (100 + RECOVERY_GROWTH_PERCENT) * self._stable_count
+        if self._stable_time == math.inf or has_grown:
+            self._stable_time, self._stable_count = now, len(reachable)
+        return now >= self._stable_time + timeout
