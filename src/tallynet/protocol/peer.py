@@ -5,12 +5,9 @@ requests are idempotent polls: the driver repeats one when `Effects.has_progress
 within `Timing.demand_lease_seconds`, which renews the demand for what the peer is fetching for it.
 """
 
-import contextlib
 import math
-from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from random import Random
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -27,6 +24,7 @@ from tallynet.protocol.chain.round_records import (
 )
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.diagnosis import diagnose_round
+from tallynet.protocol.dispatcher import Dispatcher, Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
@@ -47,13 +45,12 @@ from tallynet.protocol.interface import (
     VoteResult,
     VoteState,
 )
-from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
     Decided,
     EncodedLabels,
     FreshnessReply,
-    FreshnessRequest,
     HistoryPage,
     HistoryRequest,
     LabelsReply,
@@ -62,20 +59,19 @@ from tallynet.protocol.messages.history import (
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
-from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.registry import Registry
-from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
+from tallynet.protocol.roles.voter.final_vote import check_final_vote
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
@@ -86,8 +82,6 @@ from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
-# Messages of the next height can overtake the decision that opens it. This many are kept.
-MAX_EARLY_MESSAGE_COUNT = 512
 
 
 class Peer:
@@ -143,8 +137,7 @@ class Peer:
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
         self._chosen_hash: bytes | None = None  # of this height, while the proposal is missing
         self._contacts = ContactSearch(environment, detector, history, contacts)
-        self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
-        self._handlers: dict[type, Callable[[int, Any], None]] = {
+        handlers: Handlers = {
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
             Heartbeat: self._heartbeats.handle_heartbeat,
@@ -162,6 +155,15 @@ class Peer:
             JoinRequest: self._handle_join_request,
             RemovalReply: self._membership.handle_removal_reply,
         }
+        self._dispatcher = Dispatcher(
+            environment,
+            history,
+            self._authorizer,
+            self._conflicts,
+            handlers,
+            self._height_states.handle_message,
+            lambda: None if self._attempt is None else self._attempt.handlers,
+        )
         self._attempt = self._start_attempt()
 
     # Events
@@ -172,7 +174,7 @@ class Peer:
             return
         if type(message) is not Ping:
             self._detector.record_message(sender)
-        self._dispatch_message(sender, message)
+        self._dispatcher.dispatch_message(sender, message)
         self._apply_chosen_proposal()
         if message.height > self._history.height:
             self._catch_up.handle_higher_height(
@@ -228,7 +230,7 @@ class Peer:
 
     def collect_effects(self) -> Effects:
         while (message := self._outbox.take_local_message()) is not None:
-            self._dispatch_stored_message(self._identity.index, message)
+            self._dispatcher.dispatch_stored_message(self._identity.index, message)
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
@@ -304,7 +306,9 @@ class Peer:
         if round_number == self._history.epoch.round_number:
             return self._attempt.voter.submit_vote(vote)
         if 1 <= round_number <= self.last_final_round:
-            return self._check_final_vote(round_number, vote)
+            decision, final = self._history.get_final(round_number)
+            index, height_states = self._identity.index, self._height_states
+            return check_final_vote(index, vote, decision, final, self._disk, height_states)
         return VoteResult(VoteState.ROUND_NOT_OPEN)
 
     def get_record(self, round_number: int) -> RoundRecord | None:
@@ -370,24 +374,6 @@ class Peer:
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
-    def _check_final_vote(self, round_number: int, vote: Vote) -> VoteResult:
-        """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
-        index = self._identity.index
-        decision, final = self._history.get_final(round_number)
-        if index not in final.participants:
-            return VoteResult(VoteState.ROUND_CLOSED)
-        if (
-            counted_id := self._disk.read_row(key := Key(Table.ADMISSION, decision.height))
-        ) is None:
-            store = self._height_states.get_store(decision.height)
-            if (closed_set := store.fetch_closed_set(store.get_voter_cell(index))) is None:
-                return VoteResult(VoteState.PENDING)
-            self._disk.write_row(key, counted_id := closed_set[index])
-            self._disk.request_sync()
-        if counted_id == get_vote_id(vote.digest):
-            return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
-        return VoteResult(VoteState.ALREADY_VOTED)
-
     def _find_missing_round(self) -> int | None:
         round_number = self._repair.find_missing_round()
         return round_number or (None if self.is_ready else self.last_final_round + 1)
@@ -407,39 +393,6 @@ class Peer:
         )
 
     # Messages
-
-    def _dispatch_message(self, sender: int, message: Message) -> None:
-        if (handler := self._select_handler(sender, message)) is None:
-            return
-        if sender == self._identity.index or self._authorizer.is_authorized(sender, message):
-            handler(sender, message)
-        else:  # no error: a correct peer can be late in learning that its role has ended
-            self._outbox.count_mark(Mark.MESSAGE_REFUSED)
-
-    def _select_handler(self, sender: int, message: Message) -> Callable[[int, Any], None] | None:
-        """Return None for a message that is of no use at this peer's height, or not yet."""
-        height = self._history.height
-        if (handler := self._handlers.get(type(message))) is not None:
-            return handler
-        if message.height > height:
-            if message.height == height + 1:
-                self._early.append((sender, message))
-        elif isinstance(message, TallyMessage):
-            # The sender may not know yet that the attempt has ended.
-            if not message.height == message.subject_height < height:
-                return self._height_states.handle_message
-        elif message.height < height:
-            # Other senders notice that they are behind by pinging.
-            if type(message) is FreshnessRequest:
-                self._outbox.send_message(sender, Pong(height))
-        elif self._attempt is not None:
-            return self._attempt.handlers[type(message)]
-        return None
-
-    def _dispatch_stored_message(self, sender: int, message: Message) -> None:
-        """Handle a message for whose error no connection can be closed any more."""
-        with contextlib.suppress(RemoteProtocolError):
-            self._dispatch_message(sender, message)
 
     def _handle_pong(self, sender: int, pong: Pong) -> None:
         if pong.request_id is None:
@@ -505,7 +458,9 @@ class Peer:
         for round_number in range(first_retained_round, history.first_retained_round):
             archive_closed_sets(self._disk, history.list_heights(round_number)[-1])
         self._freshness.handle_decisions(decisions)
-        self._truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
+        if self._retained_label_count is not None:
+            self._labels.truncate_labels(self._retained_label_count)
+        history.truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
@@ -518,11 +473,7 @@ class Peer:
         self._catch_up.reset_progress()
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
-        early_messages = list(self._early)
-        self._early.clear()
-        for sender, message in early_messages:
-            if self._conflicts.check_message(sender, message):
-                self._dispatch_stored_message(sender, message)
+        self._dispatcher.dispatch_early_messages()
 
     def _start_attempt(self) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""
@@ -550,14 +501,3 @@ class Peer:
             self._repair,
             self._forwarder,
         )
-
-    def _truncate_tables(self) -> None:
-        disk, history = self._disk, self._history
-        if self._retained_label_count is not None:
-            self._labels.truncate_labels(self._retained_label_count)
-        disk.truncate_table(Table.VOTE, history.first_retained_round)
-        first_retained_height = history.list_heights(history.first_retained_round).start
-        disk.truncate_table(Table.FRAGMENT, first_retained_height)
-        disk.truncate_table(Table.CLOSED_SET, first_retained_height)
-        # The logs of aborted attempts are kept to tell which of two vectors to carry over.
-        disk.truncate_table(Table.ACCEPTOR, history.list_heights(history.epoch.round_number).start)

@@ -1,0 +1,86 @@
+"""Passes a message to its handler, if its height fits and its sender is authorized."""
+
+import contextlib
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from tallynet.protocol.authorization import Authorizer
+from tallynet.protocol.chain.conflicts import ChainConflicts
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.messages.history import FreshnessRequest
+from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.records.serialization import RemoteProtocolError
+
+# Messages of the next height can overtake the decision that opens it. This many are kept.
+MAX_EARLY_MESSAGE_COUNT = 512
+
+Handler = Callable[[int, Any], None]
+Handlers = dict[type, Handler]
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        environment: Environment,
+        history: History,
+        authorizer: Authorizer,
+        conflicts: ChainConflicts,
+        handlers: Handlers,
+        handle_tally_message: Handler,
+        get_attempt_handlers: Callable[[], Handlers | None],
+    ) -> None:
+        """`handlers` take their messages at any height."""
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._history = history
+        self._authorizer = authorizer
+        self._conflicts = conflicts
+        self._handlers = handlers
+        self._handle_tally_message = handle_tally_message
+        self._get_attempt_handlers = get_attempt_handlers
+        self._early: deque[tuple[int, Message]] = deque(maxlen=MAX_EARLY_MESSAGE_COUNT)
+
+    def dispatch_message(self, sender: int, message: Message) -> None:
+        if (handler := self._select_handler(sender, message)) is None:
+            return
+        if sender == self._index or self._authorizer.is_authorized(sender, message):
+            handler(sender, message)
+        else:  # no error: a correct peer can be late in learning that its role has ended
+            self._outbox.count_mark(Mark.MESSAGE_REFUSED)
+
+    def dispatch_stored_message(self, sender: int, message: Message) -> None:
+        """Handle a message for whose error no connection can be closed any more."""
+        with contextlib.suppress(RemoteProtocolError):
+            self.dispatch_message(sender, message)
+
+    def dispatch_early_messages(self) -> None:
+        """Call this after the height has changed."""
+        early_messages = list(self._early)
+        self._early.clear()
+        for sender, message in early_messages:
+            if self._conflicts.check_message(sender, message):
+                self.dispatch_stored_message(sender, message)
+
+    def _select_handler(self, sender: int, message: Message) -> Handler | None:
+        """Return None for a message that is of no use at this peer's height, or not yet."""
+        height = self._history.height
+        if (handler := self._handlers.get(type(message))) is not None:
+            return handler
+        if message.height > height:
+            if message.height == height + 1:
+                self._early.append((sender, message))
+        elif isinstance(message, TallyMessage):
+            # The sender may not know yet that the attempt has ended.
+            if not message.height == message.subject_height < height:
+                return self._handle_tally_message
+        elif message.height < height:
+            # Other senders notice that they are behind by pinging.
+            if type(message) is FreshnessRequest:
+                self._outbox.send_message(sender, Pong(height))
+        elif (handlers := self._get_attempt_handlers()) is not None:
+            return handlers[type(message)]
+        return None
