@@ -167,7 +167,7 @@ def test_large_frame_is_not_sent_while_its_copy_is_in_transit():
 
 def test_frame_is_divided_among_its_message_types():
     shares = Frame([Pong(0), Ping(0), Pong(0)], b"", 0).compute_type_shares()
-    assert shares == [("Pong", pytest.approx(10 / 16)), ("Ping", pytest.approx(6 / 16))]
+    assert shares == [("Pong", pytest.approx(12 / 19)), ("Ping", pytest.approx(7 / 19))]
 
 
 def test_idle_connections_above_the_limit_are_closed():
