@@ -11,7 +11,9 @@ MAX_BACKOFF_SECONDS = 45.0
 
 
 class Ballots:
-    def __init__(self, environment: Environment, random: Random) -> None:
+    def __init__(
+        self, environment: Environment, random: Random, first_backoff_seconds: float
+    ) -> None:
         self._clock = environment.clock
         self._index = environment.identity.index
         self._nonce = environment.identity.nonce
@@ -19,7 +21,7 @@ class Ballots:
         self._random = random
         self.start_time = -math.inf  # the earliest for the next ballot
         self._highest_counter = 0
-        self._backoff = self._timing.retry_delay_seconds
+        self._backoff = self._first_backoff = first_backoff_seconds
 
     def create_ballot(self, promised: Ballot) -> Ballot:
         """Return a ballot above `promised`, and above each one that has preempted this process."""
@@ -41,4 +43,4 @@ class Ballots:
         self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
 
     def reset_backoff(self) -> None:
-        self._backoff = self._timing.retry_delay_seconds
+        self._backoff = self._first_backoff

@@ -31,6 +31,10 @@ from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 
+# A leader that was late for a moment is preempted by its standby, which has given way again by
+# then. Every round of a large fleet has such a cell, and waits for it. See journal/scale-real.md.
+FIRST_BACKOFF_SECONDS = 0.25
+
 
 class CellReplicator:
     def __init__(
@@ -54,7 +58,7 @@ class CellReplicator:
         self._acceptor = acceptor
         self._on_commit = on_commit
         self._leader: Leader | None = None
-        self._ballots = Ballots(environment, random)
+        self._ballots = Ballots(environment, random, FIRST_BACKOFF_SECONDS)
         self._applied_length = 0
         self._has_adopted_log = False
         self._lengths: dict[int, int] = {}  # by holder that has replied: its log in this ballot
@@ -106,6 +110,7 @@ class CellReplicator:
             self._outbox.count_mark(Mark.CELL_LEADER_PREEMPTED)
             self._ballots.handle_preemption(leader.higher_ballot)
             self.stop_leading()
+            self._clock.schedule_check(self._ballots.start_time)
         else:
             previous_length, self._lengths[sender] = self._lengths.get(sender, -1), reply.length
             if reply.length > previous_length:

@@ -74,7 +74,7 @@ class Proposer:
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
         self._poll_number = 0
         self._leader: Leader | None = None  # it has completed phase 1
-        self._ballots = Ballots(environment, random)
+        self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
