@@ -2,7 +2,7 @@
 
     python -m tests.formats.store_networks tests/formats/version_N
 
-`cells` has several cells, cohorts, thin and outbound-only peers, expired and retained rounds, an
+`cells` has several cells, cohorts, slow and outbound-only peers, expired and retained rounds, an
 abort, a join, a removal, and an open round with acknowledged votes. `text` has learners of each
 model, and a proposal that is accepted but that no disk records as decided. The peers are killed, so
 their databases have a WAL. The keys protect nothing.

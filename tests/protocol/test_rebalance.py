@@ -12,7 +12,7 @@ FINAL = Final(PeerSet(), b"", b"", ())
 
 
 class Fleet:
-    """A history whose decisions are planned as by a proposer. Every fifth peer is thin."""
+    """A history whose decisions are planned as by a proposer. Every fifth peer is slow."""
 
     def __init__(self, peer_count):
         members = (Member(i, b"", "", 0, 1_000 if i % 5 else 256) for i in range(peer_count))

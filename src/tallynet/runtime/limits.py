@@ -6,7 +6,7 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class TransportLimits:
     connect_timeout_seconds: float = 4.0
-    # Also bounds a graceful close. A thin link queues each packet for up to 2 s, and an overloaded
+    # Also bounds a graceful close. A slow link queues each packet for up to 2 s, and an overloaded
     # machine adds more.
     handshake_timeout_seconds: float = 20.0
     # TCP_USER_TIMEOUT. Without it, a healed partition waits for TCP's exponential backoff.

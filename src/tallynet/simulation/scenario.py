@@ -105,7 +105,7 @@ class Scenario:
     links: tuple[LinkClass, ...] = (UNLIMITED_LINK,)  # peer i has link i modulo their number
     packet_loss_rate: float = 0.0  # of each link; TCP repeats the packets
     max_latency_seconds: float = 0.05  # each frame takes 20% to 100% of it, beyond its links' time
-    # How long each chunk of a proposal blocks its connection, as labels do on a thin link.
+    # How long each chunk of a proposal blocks its connection, as labels do on a slow link.
     chunk_seconds: float = 0.0
     min_sync_seconds: float = 0.0
     max_sync_seconds: float = 0.01

@@ -76,7 +76,7 @@ class LabelStore:
     def verify_labels(self, round_number: int, encoded: EncodedLabels, final: Final) -> Labels:
         """Decode labels, and raise `RemoteProtocolError` unless they are those of `final`."""
         if self._lacks_base(round_number, encoded):
-            raise RemoteProtocolError(f"round {round_number}: got a delta, expected all labels")
+            raise RemoteProtocolError(f"round {round_number}: labels are a delta without a base")
         settings, codec = self._settings, self.get_codec(round_number if encoded.is_delta else 1)
         try:
             labels = decode_labels(
