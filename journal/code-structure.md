@@ -51,3 +51,32 @@ files; its unrelated uses became 23 derived properties of `Timing` with the same
 Check: a SHA-256 over the virtual time, sender, receiver and encoded bytes of every frame, and over every
 written row, is equal before and after for seeds 0 to 199. So is the output of `simulate-fleet --peers 200
 --cpu-scale 0`, which covers the codec and the pacing. A text trace would have changed with each rename.
+
+## Fewer message types
+
+The work on latency had raised 47 message types to 54. Six merges leave 46.
+
+| types | became | cost on the wire |
+| --- | --- | --- |
+| `LeadRequest` | an `AdmitRequest` without a vote | 2 bytes, on a rare message |
+| `DeltaUpload` | an `Upload` with a base | 1 byte for each upload |
+| `MeasurementRequest`, `MeasurementReply` | the payload of a `Ping`, whose id the `Pong` returns | 1 byte for each ping and pong |
+| `ProgressReport` | a field of `CellView` | 1 or 2 bytes |
+| `RestoreReply` | a `FragmentsReply` with `is_restored` | 3 to 5 bytes beside a fragment |
+| `CellAppend`, `CellAdopt` | references in a `CellRequest` | 2 bytes |
+
+The last one removes two handlers and two rules, but the references are still two structs, and the simulator still loses each by
+itself. The new fields were expected to cost nothing at their defaults; but the chain tag is encoded after them, and
+`omit_defaults` left an array-like struct unchanged even when they came last.
+
+Not merged: progress as a field of `Admission`, since it also goes to voters that are not admitted, and an `Admission`
+without a vote means that the cell has closed; `CellView` into `ReceiptRequest`, since it also goes to voters that hold nothing.
+
+Four derived timeouts became `transfer_timeout_seconds` or `demand_lease_seconds`. `AbortPolicy` and `FreshnessProver` left
+`Proposer`, and `Dispatcher` left `Peer`. The remaining retry loops do not use `Fetch`: it skips the peer itself and moves on after a
+refusal, whereas they address a role, which the peer itself may hold, or several peers at once.
+
+Check: the times, senders, receivers and message counts of all frames, and all written rows, are equal before and after for the 53
+seeds below 60 that have at most 20 peers. For that, every message counted as 60 bytes, and no fault selected a merged type.
+With real sizes, one run of `simulate-fleet --peers 200 --workload live_fleet --rounds 3 --cpu-scale 0` uploads 1.61 V per peer in
+round 3 before, and 1.59 V after (simulated).
