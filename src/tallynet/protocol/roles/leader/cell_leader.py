@@ -184,11 +184,9 @@ class CellLeader:
         if not self._is_leading:
             self._log.stop_leading()
             return
-        if self._is_voting:
-            first = next(self._cell.iterate_leaders(self._epoch.height))
-            if not was_leading and first != self._index:  # a failure is rarely the only one
-                self._detector.ping_peers(self._cell.voters)
-            self._lead_voting()
+        if not was_leading and self._connected_leaders[0] != self._index:
+            self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
+        self._lead_voting()
         self._send_report()
 
     def _lead_voting(self) -> None:
