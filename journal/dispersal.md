@@ -26,6 +26,10 @@ A dispersal writes to 96 connections at once, so TCP's congestion control does n
 an incompressible vote is three times a link's queue. It is paced by the registered uplink after a
 burst of 48 KB or 0.25 s. This was built from the start, and not measured by itself.
 
+A peer without a hint registers 8 Mbit/s, the highest rate that it can measure, and was paced to it: with 2
+inbound and 38 outbound-only peers and 500,000 probes, a round took 98 s. That rate is a lower bound, so it
+is no longer paced, and a long message counts only with its initial window, since TCP paces the rest.
+
 That burst only kept the queue from overflowing. `TCP_INFO` of 1,000 peers showed 0.49 V a peer
 retransmitted in round 2 of `random_votes`: 70 segments, of which 55 were reported back as duplicates,
 and 57 tail loss probes. A probe is sent after two round trips, here 80 to 240 ms, and the burst queued

@@ -152,7 +152,7 @@ class FailureDetector:
     def ping_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""
         for peer in itertools.takewhile(lambda peer: peer != self._index, candidates):
-            self._ping_peer(peer, self._timing.predecessor_timeout_seconds)
+            self._ping_peer(peer, self._timing.predecessor_timeout_seconds, is_reported=True)
 
     def ping_peers(self, peers: Iterable[int]) -> None:
         """Ping `peers` without waiting for their silence first."""
@@ -239,15 +239,14 @@ class FailureDetector:
         margin = self._timing.lookahead_margin_seconds
         return watch is not None and self._clock.now >= watch.suspicion_time - margin
 
-    def _ping_peer(self, peer: int, timeout: float) -> None:
+    def _ping_peer(self, peer: int, timeout: float, is_reported: bool = False) -> None:
         """Ping `peer` now, unless it was heard recently, and suspect it after `timeout`."""
         now = self._clock.now
         if peer == self._index or not self.watch_peer(peer):
             return
         watch = self._watches[peer]
-        if not (
-            watch.ping_count or self.was_heard_since(peer, now - self._timing.ping_interval_seconds)
-        ):
+        recent_seconds = timeout / 4 if is_reported else self._timing.ping_interval_seconds
+        if not (watch.ping_count or self.was_heard_since(peer, now - recent_seconds)):
             self._ping_watched_peer(peer, watch)
         watch.suspicion_time = min(
             watch.suspicion_time, max(watch.first_ping_time, watch.resume_time) + timeout

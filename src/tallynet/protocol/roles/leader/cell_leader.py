@@ -186,6 +186,7 @@ class CellLeader:
             return
         if not was_leading and self._connected_leaders[0] != self._index:
             self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
+            self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         self._lead_voting()
         self._send_report()
 

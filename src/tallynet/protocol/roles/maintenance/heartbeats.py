@@ -5,6 +5,7 @@ is behind finds out, and they count the reachable peers: each node reports the s
 and the replies bring the root's sum back down. See journal/status.md.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -154,8 +155,7 @@ class Heartbeats:
         """Watch candidates only after a failure, since a watch wakes the peer on every tick."""
         server, now = self._find_server(served), self._clock.now
         if server != served.server or now >= served.send_time:
-            if server != next(self._iterate_servers(served)):
-                self._detector.select_peer(self._iterate_servers(served))  # pings the suspected
+            self._ping_skipped_servers(served, server)
             self._send_heartbeat(served, server)
         self._clock.schedule_check(served.send_time)
         if server is not None and self._clock.check_deadline(served.reply_deadline):
@@ -164,6 +164,13 @@ class Heartbeats:
             else:
                 self._detector.ping_peers([server])
                 self._detector.select_peer(self._iterate_servers(served))
+
+    def _ping_skipped_servers(self, served: _ServedNode, server: int | None) -> None:
+        """Look for the first candidate and one other, so that a long outage stays cheap."""
+        candidates = self._iterate_servers(served)
+        if skipped := list(itertools.takewhile(lambda peer: peer != server, candidates)):
+            for peer in dict.fromkeys([skipped[0], self._random.choice(skipped)]):
+                self._detector.send_ping(peer)
 
     def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
         now, count = self._clock.now, self._count_subtree(served)

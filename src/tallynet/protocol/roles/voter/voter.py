@@ -65,6 +65,7 @@ class Voter:
         # The leader that answered last, its session, and until when it is not asked again.
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
+        self._view_time = self._clock.now
         self._is_synced = False
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = read_saved_vote(disk, epoch.round_number)
@@ -116,7 +117,7 @@ class Voter:
         return VoteState.ALREADY_VOTED
 
     def set_absent_peers(self, absent: PeerSet) -> None:
-        self._absent = absent
+        self._absent, self._view_time = absent, self._clock.now
 
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
@@ -157,7 +158,10 @@ class Voter:
             return
         self._clock.schedule_tick()
         vote_id = get_vote_id(self._saved.digest)
-        leader = self._detector.select_peer(self._cell.iterate_leaders(height))
+        # The detector ignores a report about a leader that it has just heard, so that is probed.
+        is_replaced = next(self._cell.iterate_leaders(height)) in self._absent
+        wait_start = self._view_time if is_replaced and not self._is_answered else None
+        leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
         if leader is not None and self._retries.should_transmit(
             None, leader, self._timing.admission_retry_delay_seconds
         ):

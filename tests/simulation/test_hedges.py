@@ -1,0 +1,87 @@
+"""A peer that falls silent in a critical role delays the round by less than a ping timeout."""
+
+import pytest
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.placement.delegation import iterate_delegates
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    run_round,
+    start_network,
+    submit_votes,
+)
+
+PEER_COUNT = 60
+LAST_VOTER = PEER_COUNT - 1
+
+
+def start_second_round():
+    members = [build_member(index, accepts_inbound=index < 40) for index in range(PEER_COUNT)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=24)
+    run_round(simulation, range(PEER_COUNT))
+    simulation.scheduler.advance_time(25)  # heartbeats measure the round trips
+    return simulation
+
+
+def find_role_owner(epoch, role, voter):
+    layout, cell = epoch.layout, epoch.layout.get_cell(voter)
+    return {
+        "delegate": next(iterate_delegates(layout, cell, epoch.height, voter)),
+        "leader": next(cell.iterate_leaders(epoch.height)),
+        "slice holder": cell.holders[cell.slice_count - 1],
+        "relay": layout.ranked[0],
+        "proposer": next(layout.iterate_proposers(epoch.height)),
+    }[role]
+
+
+def finish_round(simulation, lost_peer, last_voters):
+    """Return the seconds from the loss until every other peer has the round."""
+    simulation.cut_off_peers([lost_peer])
+    start_time = simulation.scheduler.now
+    submit_votes(simulation, last_voters)
+    assert len(simulation.wait_for_round(2, TIMEOUT_SECONDS).counted) == PEER_COUNT
+    simulation.wait_for_catch_up(set(range(PEER_COUNT)) - {lost_peer}, TIMEOUT_SECONDS)
+    return simulation.scheduler.now - start_time
+
+
+@pytest.mark.parametrize("role", ["delegate", "leader", "slice holder", "relay", "proposer"])
+def test_standby_replaces_a_silent_peer_before_it_times_out(role):
+    simulation = start_second_round()
+    lost_peer = find_role_owner(simulation.chain.epoch, role, LAST_VOTER)
+    admit_votes(simulation, range(LAST_VOTER))
+
+    assert finish_round(simulation, lost_peer, [LAST_VOTER]) < FIXED_RATES.ping_timeout_seconds
+
+
+def test_holder_that_has_just_heard_the_lost_leader_turns_to_the_standby():
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.cells[0]
+    leader, standby = cell.list_connected_leaders(epoch.height)
+    voter = [holder for holder in cell.holders if holder not in (leader, standby)][-1]
+    admit_votes(simulation, set(range(PEER_COUNT)) - {voter})
+
+    assert finish_round(simulation, leader, [voter]) < FIXED_RATES.ping_timeout_seconds
+
+
+def test_round_without_faults_has_no_hedge():
+    simulation = start_second_round()
+    run_round(simulation, range(PEER_COUNT))
+
+    assert not simulation.count_marks()[Mark.PEER_OVERDUE]
+
+
+def test_idle_peers_ping_few_lost_relays():
+    simulation = start_network(100, holders_per_cell=10)
+    run_round(simulation, range(100))
+    simulation.stop_peers(simulation.chain.epoch.layout.ranked[:30])
+    simulation.scheduler.advance_time(120)
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(10 * FIXED_RATES.heartbeat_interval_seconds)
+
+    assert counts[Ping] <= 10 * 70 * 4  # for each heartbeat: two candidates, gossip, other nodes
