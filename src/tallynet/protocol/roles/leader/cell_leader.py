@@ -114,7 +114,7 @@ class CellLeader:
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.vote_id is None:
-            self._take_role(is_voting=True)
+            self._take_role()
             return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
@@ -124,7 +124,7 @@ class CellLeader:
         self._tracker.add_announcement(sender, request.vote_id, announcer=sender)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
-        self._take_role(is_voting=True)
+        self._take_role()
         admissions, is_closed = self._get_committed()
         if is_closed or sender in admissions:
             self._send_admission(sender, admissions.get(sender))
@@ -163,7 +163,7 @@ class CellLeader:
         # A close request may only answer this peer's report, which must not keep a backup leading.
         if not self._is_leading:
             self._last_report = None
-            self._take_role(is_voting=True)
+            self._take_role()
         self._voting_time = min(self._voting_time, self._clock.now)
         if self._is_leading and sender != self._report_recipient:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
@@ -236,7 +236,7 @@ class CellLeader:
         if (vote_count := len(self._store.fragments)) != self._leader_wait[0]:
             self._leader_wait = (vote_count, self._clock.now)
         if not self._detector.probe_peer(leader, self._leader_wait[1]):
-            self._take_role(is_voting=True)
+            self._take_role()
 
     def _announce_progress(self) -> None:
         """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
@@ -254,9 +254,9 @@ class CellLeader:
     def _find_unannounced_voters(self, admissions: Admissions) -> PeerSet:
         return self._cell.voters - PeerSet.from_indices([*admissions, *self._tracker.announced])
 
-    def _take_role(self, is_voting: bool) -> None:
+    def _take_role(self) -> None:
         self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
-        if is_voting and not self._is_voting:
+        if not self._is_voting:
             self._voting_time = self._clock.now
             self._clock.schedule_check(self._clock.now)
         self._clock.schedule_tick()
