@@ -31,9 +31,11 @@ from benchmarks.votes.sampled import count_value_bits
 from tallynet import client as tallynet_client
 from tallynet.learning import Task, TrainingLoop
 from tallynet.learning.bridge import Architecture, Bridge
+from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, build_proof
 
 MAX_ROUND_COUNT = 10_000
 RETRY_DELAY_SECONDS = 1.0
+PROXY_TOKEN = "proxy"
 
 
 def build_task(workload: Workload) -> Task:
@@ -104,6 +106,9 @@ class RecordingLearner:
 
 
 async def forward_request(client: Client, peer: int, request: web.Request) -> web.Response:
+    if challenge := request.headers.get(CHALLENGE_HEADER):  # the proxy outlives every connection
+        proof = build_proof([PROXY_TOKEN.encode()], challenge.encode(), time.monotonic())
+        return web.Response(status=401, headers={PROOF_HEADER: proof})
     (operation,) = (n for n, path in PATHS.items() if path == re.sub(r"/\d+", "/{}", request.path))
     round_number = int(match[1]) if (match := re.search(r"/(\d+)", request.path)) else 0
     content = await request.read()
@@ -119,7 +124,7 @@ def run_training(learner: RecordingLearner, url: str, checkpoint_path: Path) -> 
     while True:
         try:
             loop = loop or TrainingLoop(
-                learner, learner.task, tallynet_client.Client(url, "unused"), checkpoint_path
+                learner, learner.task, tallynet_client.Client(url, PROXY_TOKEN), checkpoint_path
             )
             loop.run_round()
         except (OSError, tallynet_client.PeerUnreachableError) as error:  # a full disk; no peer
