@@ -85,6 +85,7 @@ def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
     # A hop repeats a report on its own timer or after a change, not for each copy that it receives.
     timer_count = 30 / simulation.scenario.timing.retry_delay_seconds
     assert 0 < counts.total() <= len(counts) * timer_count
+    assert counts.total() < 3_000  # nor do the hops multiply
 
 
 def test_proposer_gets_reports_only_as_merged_by_its_children(simulation):
