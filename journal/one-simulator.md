@@ -36,6 +36,10 @@ Of 1,655 seeds, none failed. For each second and each peer of the network, the b
 Both highest values were a real storm, of `CloseRequest` and `RouteRefused`. A phase after the last
 fault had at most 3 aborts, and may have 8. A round with a bare quorum took at most 54 s.
 
+With the budgets in force, 2,485 further seeds gave one failure, 20189, which was the simulator's. A diverged process
+rightly refused a history page that its predecessor had requested. The runtime then closes the connection, and so does the
+simulator now, for such a process only.
+
 The list of seeds that once failed is gone: every change of the protocol or of the generator had made them ordinary seeds.
 [simulation.md](simulation.md) has those bugs. Thirteen of their fixes were reverted again, one at a time:
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.links import Ping
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.scenario import build_member
@@ -108,3 +109,15 @@ def test_conflict_causes_no_endless_exchange():
 
     # Timers allow each of the other four about one a second; an exchange of `Pong`s makes 15.
     assert 0 < counts.total() < 4 * 60 * 2
+
+
+def test_diverged_peer_refuses_a_page_that_its_previous_process_requested():
+    simulation = start_network(5)
+    simulation.stop_peers([4])
+    height = run_round(simulation, range(4)).decision.height
+    page = HistoryPage(height + 1, [simulation.chain.decisions[-1].encoded], None)
+    process = diverge_peer(simulation, 4)
+
+    process.receive_frame(0, [page])
+
+    assert process.peer.get_status().height == height

@@ -41,6 +41,7 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     assert node.process is None
     environment = Environment(simulation.scenario, simulation.scheduler, simulation.random, hooks)
     fork = Node(environment, node.member)
+    fork.is_diverged = True
     fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, simulation.random.getrandbits(60))
     simulation.network.attach_hooks(hooks)
     fork.start_process()

@@ -11,6 +11,7 @@ from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.scenario import Scenario
 from tallynet.simulation.scheduler import Clock, Scheduler
@@ -71,6 +72,7 @@ class Node:
         self.process: Process | None = None
         self.start_count = 0
         self.cpu_seconds = 0.0
+        self.is_diverged = False  # then a correct peer's message can be invalid for it
         self.disk_loss_count = 0
         self.disk_stall_end_time = 0.0
 
@@ -187,8 +189,13 @@ class Process(PeerDriver):
         self.charge_cpu(FRAME_SECONDS)
         for listener in self._hooks.on_receive:
             listener(self, sender, messages)
-        for message in messages:
-            self.peer.handle_message(sender, message, now)
+        try:
+            for message in messages:
+                self.peer.handle_message(sender, message, now)
+        except RemoteProtocolError:
+            if not self.node.is_diverged:
+                raise
+            self.peer.handle_connection_failure(sender, now)  # the runtime closes the connection
 
     def _run_step(self) -> None:
         if self.is_active:
