@@ -1,6 +1,7 @@
 """Fixtures for tests that run real peer processes on loopback."""
 
 import contextlib
+import gc
 import signal
 
 import pytest
@@ -10,6 +11,13 @@ from tests.browser import open_page
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_test_cluster, reserve_ports
 from tests.runtime.support import PORT_RESERVATIONS
 from tests.shell import open_shell
+
+# With the default of 700, garbage collection takes a sixth of a simulation's CPU time.
+gc.set_threshold(50_000)
+
+
+def pytest_collection_finish():
+    gc.freeze()  # modules and test items live until the end
 
 
 @pytest.fixture(autouse=True)
