@@ -63,6 +63,10 @@ check closes that window. So a decision admits only as many devices as leave a q
 that a network grows by at most two thirds in a decision. With votes pending, each step first waited 60 s, and 100
 joins to 20 peers missed a limit of 180 s; the delay now counts from the join's first request.
 
+The contact kept that age at first, so a new contact restarted the delay: 6 joins to 3 peers took up to 141 s instead
+of 80. Keeping the first contact for a whole rotation period fixed those runs, but a new placement also changes
+contacts, and the last of 100 joins still took 187 s. The device now sends its age: 93 to 102 s in six seeds (simulated).
+
 ## Carry-over
 
 Only a voter's request activated a cell leader. A holder with entries from an aborted attempt now does so too.

@@ -5,8 +5,7 @@ from msgspec import structs
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import FreshnessReply, LabelsReply
-from tallynet.protocol.messages.membership import JoinRequest
-from tallynet.protocol.placement.layout import SOURCE_ROTATION_SECONDS
+from tallynet.protocol.placement import layout
 from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -130,23 +129,14 @@ def test_failed_peers_can_be_replaced_by_joins_and_a_removal(peer_count, failed_
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 
-def test_joining_peer_keeps_its_contact_while_a_round_delays_it():
-    """A new contact would restart the delay. Each process has an arbitrary clock."""
-    simulation = start_network(3, FIXED_RATES)
-    admit_votes(simulation, [0])
-    simulation.scheduler.advance_time(SOURCE_ROTATION_SECONDS - 30 - simulation.scheduler.now)
-    contacts = set()
+def test_new_contact_does_not_restart_the_delay_of_a_join(monkeypatch):
+    monkeypatch.setattr(layout, "SOURCE_ROTATION_SECONDS", 20)
+    simulation = start_network(5, FIXED_RATES)
+    admit_votes(simulation, [0])  # the round stays below its quorum
 
-    def record_contact(sender, destination, frame):
-        if any(isinstance(message, JoinRequest) for message in frame):
-            contacts.add((sender, destination))
+    join_peers(simulation, 10)  # three decisions in `TIMEOUT_SECONDS`, less than two delays
 
-    simulation.hooks.on_send.append(record_contact)
-    for index in range(3, 9):
-        simulation.add_node(build_member(index)).start_process()
-    simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds)
-
-    assert len(contacts) == 6
+    assert len(simulation.registered) == 15
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

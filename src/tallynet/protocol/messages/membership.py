@@ -12,6 +12,7 @@ from tallynet.protocol.records.key_order import KeyOrders
 class JoinRequest(Message, tag=8):
     member: Member
     nonce: Natural = 0  # of the joining process
+    age_seconds: Natural = 0  # since a contact first answered it; a new placement changes contacts
 
 
 class ChangeRequest(AttemptMessage, tag=27):

@@ -22,6 +22,7 @@ REMOVAL_LIFETIME_SECONDS = 600.0
 class _JoiningProcess:
     member: Member
     nonce: int
+    start_time: float  # of its join, perhaps through another contact
     first_request_time: float
     last_request_time: float
 
@@ -47,7 +48,7 @@ class MembershipAgent:
         self._detector = detector
         self._verifier = verifier
         self._history = history
-        self._start_time = self._clock.now
+        self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
         self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
         self._removal_reply: RemovalReply | None = None
@@ -95,7 +96,9 @@ class MembershipAgent:
         self._verifier.require_signatures([(self._history.keyring, request.member)])
         now, process = self._clock.now, self._joining.get(sender)
         if process is None or process.nonce != request.nonce:
-            self._joining[sender] = _JoiningProcess(request.member, request.nonce, now, now)
+            self._joining[sender] = _JoiningProcess(
+                request.member, request.nonce, now - request.age_seconds, now, now
+            )
         else:
             process.last_request_time = now
         self._clock.schedule_tick()
@@ -122,7 +125,7 @@ class MembershipAgent:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
             if (removals := self._list_removals()) or joins or self._key_orders or is_withdrawing:
-                ages = (self._clock.now - self._joining[i].first_request_time for i in nonces)
+                ages = (self._clock.now - self._joining[i].start_time for i in nonces)
                 age = int(max([0, *ages]))
                 request = ChangeRequest(
                     epoch.height, joins, removals, nonces, age, self._key_orders
@@ -139,12 +142,15 @@ class MembershipAgent:
         self._key_orders, self._keyring = keyring.select_orders(self._key_orders), keyring
 
     def _request_join(self) -> None:
-        identity, layout = self._identity, self._history.epoch.layout
-        # A new contact restarts `membership_delay_seconds`, so the first one has a whole period.
-        process_age = self._clock.now - self._start_time
-        contact = self._detector.select_peer(layout.iterate_sources(identity.index, process_age))
-        if contact is not None and self._retries.should_transmit(None, contact):
-            request = JoinRequest(self._history.height, identity.certificate, identity.nonce)
+        identity, layout, now = self._identity, self._history.epoch.layout, self._clock.now
+        contact = self._detector.select_peer(layout.iterate_sources(identity.index, now))
+        if contact is None:
+            return
+        if self._detector.was_heard_since(contact, now - self._timing.demand_lease_seconds):
+            self._first_answer_time = min(self._first_answer_time, now)
+        if self._retries.should_transmit(None, contact):
+            age = int(max(0, now - self._first_answer_time))
+            request = JoinRequest(self._history.height, identity.certificate, identity.nonce, age)
             self._outbox.send_message(contact, request)
 
     def _watch_joining_processes(self) -> dict[int, int]:
