@@ -199,7 +199,9 @@ SEEDED_BUGS = {
         ],
     ),
     "leader_ignores_accepted_logs": SeededBug(
-        _FORK_CHECKS, [Patch(Leader.handle_reply, "self._newest_log = reply.newer_log", "pass")]
+        _FORK_CHECKS,
+        [Patch(Leader.handle_reply, "self._newest_log = reply.newer_log", "pass")],
+        is_split_history,
     ),
     "proposer_replaces_an_accepted_decision": SeededBug(
         {"one_decision", "catch_up"},
