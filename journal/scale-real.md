@@ -20,7 +20,7 @@ docs/sizing.md has the final figures, and benchmarks/results/scale.jsonl their r
 | Every holder dials its cell at once | 8 warm-up dials at a time | 23,326 failed connections at 12,000 | Not isolated. 74 suspicions in round 1 at 12,000, and 736 in the round after the rebalance |
 | Reports are not merged, and relay replies are fleet-wide bitmaps | [Merged reports](report-tree.md); positions in the subtree | proposer's download at 4,000: 2.7 to 3.0 V | 0.9 V |
 | A slow poll sends a partial reply every 40 ms | The delay is half of the poll's age | 418 replies to the proposer in one round, at 4,000 | 144 at 12,000, and 244 at 40,000 |
-| A silent executor is looked for after 1.5 s | After the hedge timeout | with dropouts, 1.4 to 1.9 s more at 4,000 | 0 s more at 12,000; 0 to 1.0 s at 40,000 |
+| A silent executor is looked for after 1.5 s | After the hedge timeout | with dropouts, 1.3 to 1.9 s more at 4,000 | 0 s more at 12,000; 0 to 1.0 s at 40,000 |
 | Uplink samples concentrate on few peers | No leaders, even offsets, and an early end on a fast link | worst download at start-up: 16.2 V at 12,000 | 12.5 V at 40,000 |
 | A preempted cell leader waits up to 2 s | Up to 0.25 s | last acknowledgement 3.2 and 3.6 s after the last submit; p99 4.0 and 4.5 s | 1.7 and 2.2 s; p99 2.5 and 3.0 s, on other machines |
 
@@ -73,7 +73,7 @@ machine began about 8 s late; its labels came 1.1 s after that machine's last su
 | 30% killed | 15 s | 18.2 s | Not traced. The round began 1 s after a healed partition's round had ended, with a rebalance. It took 5.1 s at 12,000. |
 | the same, 60% of 12,000 outbound-only | 15 s | 27.7 s | The straggler timeout. A cell that has lost both connected leaders cannot tell which outbound-only voters are running; see hedges.md. |
 | after a heal | 15 s | 20.8 s | Not traced. The last votes were acknowledged 17 s after the heal. It took 12.6 s at 12,000. |
-| connections | 512 | 402; 893 after the heal | Only idle connections are closed. |
+| connections | 512 | 419; 893 after the heal | Only idle connections are closed. |
 | worst peer | 10 V; 12 V at first | 6.5 V; 13.9 to 17.5 V in round 1, 12.7 V at start-up, 18.3 V after the heal | In round 1, a delegate that also relays the 86 KB of first labels 6 times. |
 | the proposer, against 4,000 peers | 1.5 × | upload 1.3 to 1.5 ×; download 2.5 to 3.1 × | 80 KB of reports and 26 KB of relay replies a round, which are bitmaps, sent several times. |
 
