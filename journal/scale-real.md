@@ -52,7 +52,7 @@ p99 seconds from the last submit to the labels. A plus sign adds one commit's ch
 | `38756f2` + `be5142a`, counters | 40,000 | 6.0 | 3.0, 2.5 | | |
 
 "Counters" marks a build that counted messages by type, which costs some CPU time. In round 2 of the last run, one
-machine began about 8 s late; its labels came 1.1 s after that machine's last submit, and the table leaves the round out.
+machine began 8.8 s late; its labels came 1.1 s after that machine's last submit, and the table leaves the round out.
 
 ## Wrong guesses
 
