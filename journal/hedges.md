@@ -109,4 +109,22 @@ leaders would undo the idle phone's savings.
 - A lost leader costs about 2 s near the end: 1 s before the standby dares to lead, phase 1, and a batch interval.
 - A lost MERGE executor costs about 1.3 s, since it is probed only once its output is requested.
 - A standby on a medium link needs 0.5 s to send its 50 KB of counts.
-- After a partition heals, thin voters upload incompressible votes to a second delegate, 3 s each.
+- If a relay and its standby fall silent within one heartbeat interval, their outbound-only children learn of the decision only
+  after their next heartbeat has failed: up to 9 s. That is about 2% of the peers, so it sets the p99.
+- A new leader does not inherit the old one's suspicions. A vote that lacks the receipts of silent holders then waits for
+  their timeouts: the worst of 21 rounds at 500 peers closed after 11 s. Their median p99 is 3.1 s, and was 2.8 s before the faster
+  takeover; the faults differ between such runs.
+
+## The heal of a partition is still slow
+
+`partition_heal`, round 2, at 200 peers: the labels arrive 34 s after the heal, against a target of 10 s.
+
+| seconds | what happens |
+| --- | --- |
+| 14 | Incompressible votes are dispersed again, for the holders that were cut off. Thin voters upload to a second delegate, 3 s each. |
+| 8 | Slices that reached only substitutes are rebuilt. Each rebuild moves a whole vote, 4.8 V a peer in all. |
+| 12 | Messages queue for 3 s, so a second proposer starts. Its phase 1 carries the labels back up the tree. |
+
+Pausing background repair while a peer's link is busy gave 27 s in that round, and 9.5 s in place of 11.3 s in round 4.
+It was not kept: a round without a quorum would suspend the repair for as long as it lasts. The rebuilds
+are the root cause. Substitutes should hand their fragments back to the returning holders instead, which is not built.
