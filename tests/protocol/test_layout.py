@@ -132,7 +132,7 @@ def test_leaders_and_the_proposer_are_fast_and_neither_relay_nor_merge(height):
 
 
 @pytest.mark.parametrize("height", [2, 16, 100])
-def test_first_backup_leader_is_fast_and_the_next_ones_are_not_thin(height):
+def test_first_backup_leader_is_fast_and_the_next_ones_are_not_low_bandwidth(height):
     registry = build_registry(1_000)
     lost_leader = next(build_layout(registry).cells[0].iterate_leaders(height))
     cell = build_layout(registry, [lost_leader]).cells[0]

@@ -32,8 +32,8 @@ class Fleet:
 def test_placement_is_kept_until_over_15_percent_of_the_peers_have_left_or_returned():
     fleet = Fleet(1_000)
     absent_counts = [10, 150, 151, 1, 0]
-    thin_peers = range(0, 1_000, 5)  # they hold nothing, so no replacement is needed
-    assert [fleet.decide(thin_peers[:count]) for count in absent_counts] == [0, 0, 1, 0, 1]
+    slow_peers = range(0, 1_000, 5)  # they hold nothing, so no replacement is needed
+    assert [fleet.decide(slow_peers[:count]) for count in absent_counts] == [0, 0, 1, 0, 1]
 
 
 def test_abort_starts_a_placement():

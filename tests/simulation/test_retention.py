@@ -103,7 +103,7 @@ def test_tally_survives_the_fastest_peers_when_half_are_outbound_only():
     read_tally(simulation, 15, 1)
 
 
-def test_tally_survives_the_fastest_peers_when_thin_ones_were_absent():
+def test_tally_survives_the_fastest_peers_when_slow_ones_were_absent():
     uplinks = [20_000] * 12 + [2_000] * 8 + [256] * 20
     simulation = start_network(
         list(itertools.starmap(build_member, enumerate(uplinks))), FIXED_RATES
