@@ -63,7 +63,8 @@ Two of the four slow rounds of the first row were traced, and had one cause. The
 leader in the last 2 s, so its detector ignored the report, and waited 6 s. The voter now probes that leader. The
 new leader also sends its view at once, and a standby pings its predecessor even if it has just heard it.
 The early view alone gained nothing in 21 rounds, and made the case of `test_hedges.py` slower: 3.5 s before, 4.5 to 8.3 s with
-it, and 3.0 s with the probe too.
+it, and 3.0 s with the probe too. The case is rare: over 56 rounds of 7 new seeds, the mean p99 is 2.0 s with and without
+these three changes.
 
 ## The leader's traffic
 
@@ -112,8 +113,7 @@ leaders would undo the idle phone's savings.
 - If a relay and its standby fall silent within one heartbeat interval, their outbound-only children learn of the decision only
   after their next heartbeat has failed: up to 9 s. That is about 2% of the peers, so it sets the p99.
 - A new leader does not inherit the old one's suspicions. A vote that lacks the receipts of silent holders then waits for
-  their timeouts: the worst of 21 rounds at 500 peers closed after 11 s. Their median p99 is 3.1 s, and was 2.8 s before the faster
-  takeover; the faults differ between such runs.
+  their timeouts: the worst of 21 rounds at 500 peers closed after 11 s.
 
 ## The heal of a partition is still slow
 
