@@ -148,3 +148,74 @@ changes what a seed runs. So diagnose a failed seed on the commit where it faile
   peer that sent 3.0 MB (`a82d145`). On `a8ac6f0` the p99 was 8.3 s and the largest upload 1.1 MB.
 - The tooling had one bug: it could not load a replacement host's history alone, so one audit of the
   first run did not start.
+
+# The check for 0.2.0
+
+The checker is now `benchmarks/harness/`. The reader wrote none of the protocol's changes since 0.1.0.
+
+## What checks each promise
+
+| promise | real processes | otherwise |
+| --- | --- | --- |
+| The five promises; the hash chain; cohort minimums | yes | simulator, Spin |
+| Each 4xx and 503 has no effect; a repeated vote keeps its answer | yes | simulator |
+| A new process answers 503 until it has the newest decision | yes | simulator |
+| A running, reachable voter is counted; votes are carried over an abort | only in the rounds that a workload names | simulator |
+| Old labels on every peer; retained tallies after a loss of 30% | yes | simulator |
+| Joins, removals, the order of training, a full disk, no secret in a log | yes | |
+| Disks can be replaced in turn once `first_missing_round` is null | no | simulator, with no other fault |
+| A minimum of votes for a label, count exponents, tally permissions | no | simulator, `tests/cli/` |
+| Forked chains, damaged databases, lost commits, duplicate keys, key orders, roles of senders | no | `tests/`; the simulator for forks and damage |
+| The right `cause` for a delay; the values of metrics | no | `tests/` |
+
+## Faults that it found
+
+**An acknowledged vote was lost during the documented restore of disks in turn.** Found by reading, then
+reproduced in the simulator. A restarted holder ended the recovery of its cell's log once a majority had answered,
+and counted itself and wiped holders in it. With 5 holders, an `Admit` on A, B and C, and B and C down, the restored
+A heard only D and E and reported no missing round. The operator then restored B, and A, B, D and E closed the
+cell without the vote and without an abort. No seed could find it: the maintenance seeds have no other fault, and
+the other seeds never exceed M rollbacks.
+
+| option | result |
+| --- | --- |
+| One more answer for odd cells | Not built: a wiped holder's answer would still count. |
+| The cell's quorum rule | Not built: it needs a majority, where half suffices to meet every majority. So 4 holders with one down could replace no disk. |
+| **Half of the holders that remember, or all** | Chosen, in `0d2da51`. A reply carries its sender's status, and a holder that has recovered counts as fresh. |
+
+Two throwaway generators then combined the manual's procedures with the simulator's crashes, pauses and cuts.
+Replacing disks in turn passed 282 runs with 1,343 replacements, on `0d2da51`. Removals, with each removed peer's disk
+wiped, passed 215 runs with 367 removals, on `03756e4`. The first generator at first included cells of one holder,
+which tolerate no rollback; 8 of 128 runs failed, and the four that were traced or had a setting of 2 holders
+all lost the only holder of a cell.
+
+| fault | found by | fix |
+| --- | --- | --- |
+| Idle peers pinged lost relays 19 times as often as in 0.1.0: 13,442 pings in 100 s, against 693, with 30 of 100 peers down (simulated). | A test had been narrowed to stop only leaves. | `131128c`: 2,140 |
+| Every learner of the soak exited at once: the harness's proxy did not answer the client's challenge. | `soak`, `process_failed` | The proxy answers it. |
+| `carry_over` left fewer fragments than a vote needs, at most sizes. The product was right. | 48 peers, `vote_not_carried` | The workload aborts by a join. |
+| Nothing read the status during a delay, so `storage_error_missing` could not pass. | Reading | The client reads it after each poll without labels. |
+
+Reading found nothing in the polls that repeat a ballot, the merged freshness requests, compact receipts and
+log references, the draining close, the table of roles, chain tags, removals in two decisions, or the commit counter.
+
+## Second reading of changed tests
+
+"Mutation" means that the test fails when the code that it protects is removed.
+
+| change | verdict |
+| --- | --- |
+| Idle peers: only leaves are stopped | Weaker. The old peers are stopped again, and `test_hedges.py` bounds the case of lost relays. |
+| Copies of a report, and an offline voter's pings: relative bounds | Weaker: they grow with what they should limit. The absolute bounds are back, and hold. |
+| Substitutes of relays: the first is skipped | Weaker. The standby is checked again. |
+| `test_seeds.py`: under 100 seeds of up to 20 peers, for 200 and 35 recorded ones | Weaker, and left so for the time limit of CI. The recorded seeds no longer ran their old scenarios. |
+| A conflict's messages: under 480, for 200 | Looser, since conflicting peers are now pinged again; it sends 225. Mutation. |
+| `run_rounds_until`: 120 s, for 50 rounds | Looser in rounds, which no document limits. `test_maintenance.py` allows a removal 20 rounds. |
+| Seeded bugs: four more choose their scenarios | Each must still be caught, within 300 runs. |
+| A vector acknowledged after a wipe: 7 peers, for 6 | As strict. Mutation. |
+| One `CloseRequest` on the usual route | Stricter: 14 messages, for 24. Mutation. |
+| Leaders that suspect all voters: sets by position | As strict. Mutation. |
+| Lost fragments: frames are dropped, for a cut; repair waits for TCP to give up | As strict: a cut now only delays frames. |
+| Corrupt rows are altered without a restart | As strict: it still requires the mismatch, and no answer. |
+| A rebalance at 15%, for 5% | A change of design; both sides of the limit are asserted. |
+| Undecodable slices and uploads; acknowledged votes in `tests/cluster/` | Stricter. |
