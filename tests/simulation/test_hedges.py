@@ -4,6 +4,7 @@ import pytest
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -85,3 +86,23 @@ def test_idle_peers_ping_few_lost_relays():
     simulation.scheduler.advance_time(10 * FIXED_RATES.heartbeat_interval_seconds)
 
     assert counts[Ping] <= 10 * 70 * 4  # for each heartbeat: two candidates, gossip, other nodes
+
+
+def test_outbound_only_peer_calls_each_relay_candidate_that_returns():
+    simulation = start_second_round()
+    layout, interval = simulation.chain.epoch.layout, FIXED_RATES.heartbeat_interval_seconds
+    parent = layout.get_parent_node(layout.get_node(LAST_VOTER))
+    candidates = list(dict.fromkeys(layout.iterate_node_candidates(parent)))[:6]
+    simulation.stop_peers(candidates)
+    simulation.scheduler.advance_time(6 * interval)
+    servers = []
+
+    def record_server(process, destination, frame):
+        if process.index == LAST_VOTER and Heartbeat in map(type, frame):
+            servers.append(destination)
+
+    simulation.hooks.on_send.append(record_server)
+    for candidate in reversed(candidates):
+        simulation.start_peers([candidate])
+        simulation.scheduler.advance_time(1.5 * interval)
+        assert servers[-1] == candidate

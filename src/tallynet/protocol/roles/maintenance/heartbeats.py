@@ -166,10 +166,16 @@ class Heartbeats:
                 self._detector.select_peer(self._iterate_servers(served))
 
     def _ping_skipped_servers(self, served: _ServedNode, server: int | None) -> None:
-        """Look for the first candidate and one other, so that a long outage stays cheap."""
+        """Look for the first candidate and one other, so that a long outage stays cheap.
+
+        A broadcast takes the first that runs, which cannot dial an outbound-only peer. So such a
+        peer looks for each of them, unless it is offline.
+        """
         candidates = self._iterate_servers(served)
         if skipped := list(itertools.takewhile(lambda peer: peer != server, candidates)):
-            for peer in dict.fromkeys([skipped[0], self._random.choice(skipped)]):
+            if server is None or self._identity.certificate.accepts_inbound:
+                skipped = [skipped[0], self._random.choice(skipped)]
+            for peer in dict.fromkeys(skipped):
                 self._detector.send_ping(peer)
 
     def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
