@@ -54,8 +54,12 @@ def test_one_of_two_duelling_proposers_finishes(peer_count, seed):
     layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
     proposer, backup, *_ = dict.fromkeys(layout.iterate_proposers(height))
     leaders = {next(cell.iterate_leaders(height)) for cell in layout.cells}
+    sent_types = set()
+    simulation.hooks.on_send.append(
+        lambda sender, _, frame: sent_types.update((sender.index, type(m)) for m in frame)
+    )
     submit_votes(simulation, range(peer_count))
-    simulation.scheduler.advance_time(2)
+    simulation.wait_until(lambda: (proposer, RelayChunk) in sent_types, 10, "the proposal")
     simulation.network.cuts.append(
         Cut(PeerSet.from_indices([proposer]), PeerSet.from_indices({backup, *leaders} - {proposer}))
     )
