@@ -171,6 +171,24 @@ def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 
+@pytest.mark.parametrize(("removed_count", "is_delayed"), [(2, False), (3, True)])
+def test_removal_waits_for_a_wiped_peer_only_if_the_cell_needs_it(removed_count, is_delayed):
+    simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments
+    for _ in range(3):
+        run_round(simulation, range(24))
+    simulation.network.lost_types.add(FragmentsReply)
+    simulation.wipe_peer(10)
+    start_peers(simulation, [10])
+    simulation.request_removal(simulation.nodes[23].process, range(removed_count))
+    simulation.scheduler.advance_time(60)
+    assert (0 in simulation.registered) is is_delayed
+    assert get_status(simulation, 10).first_missing_round == 1
+
+    simulation.network.lost_types.clear()
+    wait_for_repair(simulation, 10)
+    read_all_tallies(simulation)
+
+
 def test_repaired_fragments_are_found_after_the_network_has_grown():
     simulation = start_servers_and_phones(2, 8)
     simulation.stop_peers([1])

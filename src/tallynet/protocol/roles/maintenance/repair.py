@@ -79,12 +79,8 @@ class Repair:
     @property
     def is_taking_over(self) -> bool:
         """Whether this peer still copies from leaving peers. Rounds that are lost do not count."""
-        queue = self._queue
-        return (
-            bool(self._history.epoch.layout.leaving)
-            and self._clock.now < self._progress_time + self._timing.repair_delay_seconds
-            and any(number <= queue.handover_round for number in queue.rounds.values())
-        )
+        deadline = self._progress_time + self._timing.repair_delay_seconds
+        return self._clock.now < deadline and self._queue.has_handover_work
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
@@ -120,7 +116,10 @@ class Repair:
         if self._queue.rounds and self._fragment_budget.check_pause():
             if self._job is None:
                 self._job = self._start_job(next(iter(self._queue.rounds)))
-            if not self._job.is_syncing:
+            if self._queue.defer_height(self._job.height, self._job.assignments):
+                self._job = None
+                self._charge_examination()
+            elif not self._job.is_syncing:
                 self._advance_job(self._job)
 
     def _backfill_labels(self) -> None:
@@ -205,15 +204,18 @@ class Repair:
                 self._clock.schedule_check(self._clock.now)
 
         job.is_syncing = True
-        peer_count = len(self._history.epoch.registry.members)
-        self._fragment_budget.end_transfer(
-            EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count
-        )
+        self._charge_examination()
         if job.assignments:
             self._height_states.get_store(job.height).save_fragments()
             self._disk.call_after_sync(handle_sync)
         else:
             handle_sync()
+
+    def _charge_examination(self) -> None:
+        peer_count = len(self._history.epoch.registry.members)
+        self._fragment_budget.end_transfer(
+            EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count
+        )
 
     def _record_progress(self, height: int) -> None:
         if self._queue.rounds[height] <= self._queue.handover_round:

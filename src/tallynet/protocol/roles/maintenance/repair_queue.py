@@ -17,6 +17,7 @@ class RepairQueue:
     def __init__(self, environment: Environment, history: History, freshness: Freshness) -> None:
         self.rounds: dict[int, int] = {}  # by height, in the order of their repair
         self.handover_round = 0  # the last final round when all retained ones were last queued
+        self._deferred_heights: set[int] = set()  # their repair needs no leaving peer
         self._clock = environment.clock
         self._index = environment.identity.index
         self._can_hold = environment.identity.certificate.accepts_inbound
@@ -38,6 +39,10 @@ class RepairQueue:
     @property
     def _retained_rounds(self) -> range:
         return range(self._history.first_retained_round, self._history.last_final_round + 1)
+
+    @property
+    def has_handover_work(self) -> bool:
+        return any(map(self._may_need_handover, self.rounds))
 
     def handle_decisions(self, ended_store: VoteStore | None) -> bool:
         """Queue the new heights. Return whether departures have changed this peer's assignments."""
@@ -66,7 +71,7 @@ class RepairQueue:
             departed - self._departed or (epoch.layout.leaving and view != self._handover_view)
         )
         if is_handover:
-            self.handover_round = history.last_final_round
+            self.handover_round, self._deferred_heights = history.last_final_round, set()
             self._add_rounds(retained)
         self._departed, self._handover_view = departed, view
         self._absence_times = {
@@ -77,6 +82,20 @@ class RepairQueue:
 
     def postpone_height(self, height: int) -> None:
         self.rounds[height] = self.rounds.pop(height)
+
+    def defer_height(self, height: int, assignments: list[Assignment]) -> bool:
+        """Postpone `height` once, and return True, if its cells can spare the leaving peers.
+
+        Otherwise a removal would wait for each peer that is refilling an empty disk.
+        """
+        if not (assignments and self._may_need_handover(height)):
+            return False
+        absent = self._find_absent_peers()
+        if any(len(c.rule.members - absent) < c.required_fragment_count for c, _ in assignments):
+            return False
+        self._deferred_heights.add(height)
+        self.postpone_height(height)
+        return True
 
     def list_assignments(self, epoch: Epoch) -> list[Assignment]:
         is_open = epoch.round_number > self._history.last_final_round
@@ -106,6 +125,13 @@ class RepairQueue:
                 self.rounds.setdefault(height, number)
         self._review_time = self._clock.now + interval
         self._clock.schedule_check(self._review_time)
+
+    def _may_need_handover(self, height: int) -> bool:
+        return (
+            bool(self._history.epoch.layout.leaving)
+            and self.rounds[height] <= self.handover_round
+            and height not in self._deferred_heights
+        )
 
     def _add_rounds(self, rounds: range, skipped_height: int | None = None) -> None:
         for number in reversed(rounds):
