@@ -43,8 +43,7 @@ def build_task(workload: Workload) -> Task:
     probe_count = workload.probe_count - workload.averaged_probe_count
     pool = np.arange(1, probe_count + MAX_ROUND_COUNT)
     bridge = build_bridge(workload) if workload.averaged_probe_count else None
-    class_names = range(workload.class_count)
-    return Task(pool, None, probe_count, rotation_count=1, class_names=class_names, bridge=bridge)
+    return Task(pool, workload.class_count, probe_count, rotation_count=1, bridge=bridge)
 
 
 def build_bridge(workload: Workload) -> Bridge:

@@ -15,10 +15,12 @@ def test_own_model_completes_three_rounds(run_script, tmp_path):
     features = np.array([[0.0, 0.0], [0.0, 1.0], [9.0, 9.0], [9.0, 8.0]])
     np.save(tmp_path / "probes.npy", features[[0, 2]] + 0.1)
     np.savez(tmp_path / "private.npz", features=features, targets=np.array([3, 3, 8, 8]))
-    # What 0.1.0 printed for this task. A new network needs a task with class names.
-    digest = "b577ca1ee32eef062fdd7d48ae2caae2792e9eb2269ca3182041a9d82eb371e6"
-    run_script(f"""
-        tallynet cluster init network --peers 1 --probes 2 --classes 10 --task-digest {digest}
+    run_script("""
+        tallynet cluster init network --peers 1 $(python -c "
+import numpy as np
+from tallynet.learning import Task
+probes = np.load('probes.npy')
+print(Task(probes, 10, len(probes)).format_init_options())")
         tallynet cluster start network
         ln -s network/peers/0000 peer
         python own_model.py

@@ -18,7 +18,6 @@ from tallynet.learning import Bridge, Learner, Task, TrainingLoop
 from tallynet.learning.bridge import Mergeable
 from tallynet.learning.neural_model import create_neural_bridge
 from tallynet.learning.sklearn_adapter import SklearnLearner
-from tallynet.learning.task import format_task_options
 from tallynet.protocol.genesis import Settings
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command
 
@@ -81,15 +80,12 @@ def test_cluster_and_client(tmp_path, free_ports):
 
 @pytest.fixture
 def train_learner(tmp_path, free_ports):
-    """A function that trains for two rounds on a one-peer network, and returns the last labels.
-
-    The network has the options that 0.1.0 printed. Today they are refused without class names.
-    """
+    """A function that trains for two rounds on a one-peer network, and returns the last labels."""
     network = tmp_path / "network"
 
     def run_training_loop(learner, task):
         ports = ("--first-port", free_ports[0], "--first-api-port", free_ports[1])
-        options = format_task_options(task.create_settings()).split()
+        options = task.format_init_options().split()
         run_command("cluster", "init", network, "--peers", 1, *ports, *options)
         run_command("cluster", "start", network)
         client = Client.from_peer_directory(network / "peers/0000")

@@ -30,7 +30,7 @@ def create_feature_task():
     return Task(PROBES, class_count=CLASS_COUNT, probe_count=PROBE_COUNT)
 
 
-def create_feature_learner(name):
+def create_feature_learner(name, task=None):
     """Return a learner whose private rows have two classes, so that all else comes from labels."""
     features, targets = PROBES[:4], np.array([0, 0, 1, 1])
     if name == "sklearn":
@@ -38,12 +38,14 @@ def create_feature_learner(name):
 
         from tallynet.learning.sklearn_adapter import SklearnLearner
 
-        return SklearnLearner(KNeighborsClassifier(1), features, targets)
+        return SklearnLearner(KNeighborsClassifier(1), features, targets, task=task)
     import torch
 
     from tallynet.learning.torch_adapter import TorchLearner
 
-    return TorchLearner(torch.nn.Linear(2, CLASS_COUNT), features, targets, epoch_count=2)
+    return TorchLearner(
+        torch.nn.Linear(2, CLASS_COUNT), features, targets, task=task, epoch_count=2
+    )
 
 
 def list_learner_options(directory, task_name, index):

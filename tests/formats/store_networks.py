@@ -21,8 +21,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from tallynet.learning import TrainingLoop
-from tallynet.learning.task import format_task_options
+from tallynet.learning import Task, TrainingLoop
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, TALLYNET_COMMAND, run_command, wait_until
 from tests.formats import learners
 from tests.formats.networks import (
@@ -63,8 +62,7 @@ def run_cell_network(directory):
     network = Network(directory / "cells")
     task = learners.create_feature_task()
     write_roster(roster_path := directory.parent / "roster.csv")
-    task_options = format_task_options(task.create_settings())
-    options = f"{task_options} --holders-per-cell=4 --retained-rounds=7"
+    options = f"{task.format_init_options()} --holders-per-cell=4 --retained-rounds=7"
     create_network(network, f"--roster={roster_path} {options}")
     running, acknowledgements = set(range(PEER_COUNT)), []
 
@@ -118,9 +116,10 @@ def run_cell_network(directory):
     finish_round(8)
     finish_round(9)
 
-    predictions = {}
+    # The network's task has no names, as in format 1. A new learner of few classes needs them.
+    predictions, task = {}, Task(learners.PROBES, class_names=range(task.class_count))
     for name in learners.FEATURE_LEARNER_NAMES:
-        learner = learners.create_feature_learner(name)
+        learner = learners.create_feature_learner(name, task)
         checkpoint_path = directory / "learners" / f"{name}.npz"
         TrainingLoop(learner, task, network.create_client(0), checkpoint_path).run_until(9)
         predictions[name] = learner.predict_classes(learners.PROBES).tolist()

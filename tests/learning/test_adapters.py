@@ -73,9 +73,18 @@ def test_peers_with_different_classes_number_them_equally(create_learner):
         learner.check_task(Task(PROBES, class_names=TASK.class_names[::-1]))
 
 
-def test_task_without_class_names_is_reported(caplog):
-    create_sklearn_learner(*sample_clusters([0, 1], 3)).check_task(Task(PROBES, 4))
+@pytest.mark.parametrize(("classes", "class_count"), [([0, 2], 4), ([0, 1], 2)])
+def test_task_without_class_names_is_reported(caplog, classes, class_count):
+    create_sklearn_learner(*sample_clusters(classes, 3)).check_task(Task(PROBES, class_count))
     assert "no class_names" in caplog.text
+
+
+def test_indices_of_a_local_encoder_are_refused_unless_the_learner_resumes():
+    features, classes = sample_clusters([1, 3], 3)
+    learner = create_sklearn_learner(features, np.unique(classes, return_inverse=True)[1])
+    with pytest.raises(ValueError, match=r"classes 0 to 1 of 4.*class_names=range\(4\)"):
+        learner.check_task(Task(PROBES, 4))
+    learner.check_task(Task(PROBES, 4), has_checkpoint=True)
 
 
 def test_learner_without_rows_abstains_and_learns_the_labels(create_learner):

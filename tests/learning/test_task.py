@@ -56,13 +56,15 @@ def test_digests_of_format_1_still_identify_their_task():
         assert not replace(task, class_count=3).has_digest(digest)
 
 
-def test_new_network_needs_class_names():
-    with pytest.raises(ValueError, match=r"class_names is empty.*range\(3\)"):
-        Task(np.arange(5), class_count=3).format_init_options()
+def test_only_names_that_are_the_class_indices_match_a_task_without_names():
+    digest = Task(np.arange(5), class_count=3).compute_digest()
+    assert Task(np.arange(5), class_names=range(3)).has_digest(digest)
+    assert not Task(np.arange(5), class_names=[0, 2, 1]).has_digest(digest)
+    assert not Task(np.arange(6), class_names=range(3)).has_digest(digest)
 
 
 def test_bridge_adds_averaged_probes_and_the_classes_of_its_values():
-    task = Task(np.arange(5), class_names=range(2), bridge=Bridge(ARCHITECTURE))
+    task = Task(np.arange(5), class_count=2, probe_count=5, bridge=Bridge(ARCHITECTURE))
     assert task.format_init_options().startswith("--probes 17 --classes 255 --averaged-probes 12 ")
 
 

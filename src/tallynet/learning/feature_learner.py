@@ -65,8 +65,11 @@ class FeatureLearner(abc.ABC):
         classes = self.predict_classes(convert_features("features", features))
         return np.asarray(np.array(self._class_names)[classes])
 
-    def check_task(self, task: Task) -> None:
-        """Raise `ValueError` unless the learner's columns and classes are those of `task`."""
+    def check_task(self, task: Task, has_checkpoint: bool = False) -> None:
+        """Raise `ValueError` unless the learner's columns and classes are those of `task`.
+
+        A learner that resumes from a checkpoint keeps the class indices that it has voted with.
+        """
         if self._class_names != task.class_names:
             raise ValueError(
                 f"{type(self).__name__} does not have the task's class_names; "
@@ -74,6 +77,8 @@ class FeatureLearner(abc.ABC):
             )
         self._check_private_data(task)
         if not task.class_names:
+            if not has_checkpoint:
+                _check_numbering(self._targets, task.class_count)
             _logger.warning(
                 "the task has no class_names, so nothing verifies that all peers number their "
                 "classes equally; use Task(probes, class_names=...) for a new network"
@@ -117,6 +122,17 @@ class FeatureLearner(abc.ABC):
             raise ValueError(
                 f"targets contains {self._targets.max()}; expected 0 to {task.class_count - 1}"
             )
+
+
+def _check_numbering(targets: Array, class_count: int) -> None:
+    """An encoder that is fitted to a subset of the classes numbers them from 0, without gaps."""
+    count = len(np.unique(targets))
+    if 0 < count < class_count and targets.max() == count - 1:
+        raise ValueError(
+            f"targets has exactly the classes 0 to {count - 1} of {class_count}, as if this peer "
+            "had numbered only its own; use Task(probes, class_names=...) and task=task. If all "
+            f"peers share these numbers, class_names=range({class_count}) fits the same network"
+        )
 
 
 def _check_column_names(names: tuple[str, ...], expected_names: tuple[str, ...]) -> None:

@@ -4,7 +4,7 @@ import abc
 import hashlib
 import math
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import SupportsIndex
 
 import msgspec
@@ -48,17 +48,14 @@ class BaseTask(abc.ABC):
 
     def format_init_options(self) -> str:
         """Return the options of `tallynet cluster init` that create a network for this task."""
-        return format_task_options(self.create_settings())
-
-
-def format_task_options(settings: Settings) -> str:
-    options = f"--probes {settings.probe_count} --classes {settings.class_count}"
-    if settings.averaged_probe_count:
-        options += f" --averaged-probes {settings.averaged_probe_count}"
-    options += f" --task-digest {settings.task_digest}"
-    if settings.minimum_label_votes > 1:
-        options += f" --minimum-label-votes {settings.minimum_label_votes}"
-    return options
+        settings = self.create_settings()
+        options = f"--probes {settings.probe_count} --classes {settings.class_count}"
+        if self.bridge:
+            options += f" --averaged-probes {settings.averaged_probe_count}"
+        options += f" --task-digest {settings.task_digest}"
+        if self.minimum_label_votes > 1:
+            options += f" --minimum-label-votes {self.minimum_label_votes}"
+        return options
 
 
 def check_bridge_size(bridge: Bridge | None, probe_count: int) -> None:
@@ -134,16 +131,6 @@ class Task(BaseTask):
             minimum_label_votes=_convert_count("minimum_label_votes", minimum_label_votes, 1),
         )
 
-    def format_init_options(self) -> str:
-        """A task without `class_names` serves only the networks that already have its digest."""
-        if not self.class_names:
-            raise ValueError(
-                "class_names is empty, so two peers could give one class different indices; a new "
-                "network needs Task(probes, class_names=...), with every value that a target can "
-                f"have, such as range({self.class_count}) if the data sets share those numbers"
-            )
-        return super().format_init_options()
-
     def encode_targets(self, targets: ArrayLike) -> Array:
         """Return the class index of each name in `targets`."""
         class_indices = {name: index for index, name in enumerate(self.class_names)}
@@ -165,10 +152,14 @@ class Task(BaseTask):
         return self._hash_content(np.dtype("i4" if is_narrow else "i8"))
 
     def has_digest(self, digest: str) -> bool:
-        """Networks and checkpoints of format 1 have the digest of the pool in its own dtype."""
-        return digest == self.compute_digest() or digest == self._hash_content(
-            self.probe_pool.dtype
-        )
+        """Networks and checkpoints of format 1 have the digest of the pool in its own dtype.
+
+        A task whose `class_names` are the class indices also matches the task without names.
+        """
+        if digest == self.compute_digest() or digest == self._hash_content(self.probe_pool.dtype):
+            return True
+        has_index_names = self.class_names == tuple(map(str, range(self.class_count)))
+        return has_index_names and replace(self, class_names=()).has_digest(digest)
 
     def _hash_content(self, dtype: np.dtype[np.generic]) -> str:
         dtype, values = dtype.newbyteorder("<"), self.probe_pool.ravel()

@@ -20,7 +20,7 @@ from tallynet.learning.bridge import Mergeable
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array, Learner, RoundLabels, ScheduledLearner, Stateful
-from tallynet.learning.task import BaseTask, Task, format_task_options
+from tallynet.learning.task import BaseTask, Task
 from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
@@ -76,7 +76,7 @@ class TrainingLoop:
         report_acknowledgement: Callable[[api.Acknowledgement], None] = lambda _: None,
     ) -> None:
         self._learner = learner
-        self._steps = _adapt_learner(learner, task)
+        self._steps = _adapt_learner(learner, task, Path(checkpoint_path).exists())
         self._task = task
         self._client = client
         self._checkpoint_path = Path(checkpoint_path)
@@ -300,14 +300,14 @@ class _FixedProbeSteps:
 
 
 def _adapt_learner(
-    learner: Learner | ScheduledLearner, task: BaseTask
+    learner: Learner | ScheduledLearner, task: BaseTask, has_checkpoint: bool
 ) -> ScheduledLearner | _FixedProbeSteps:
     if isinstance(learner, ScheduledLearner):
         return learner
     if not isinstance(task, Task):
         raise TypeError(f"{type(learner).__name__} needs a Task; got {type(task).__name__}")
     if isinstance(learner, FeatureLearner):
-        learner.check_task(task)
+        learner.check_task(task, has_checkpoint)
     return _FixedProbeSteps(learner, task)
 
 
@@ -320,7 +320,7 @@ def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
             f"the peer's network has another task ({status.probe_count} probes, "
             f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
             f"task digest {status.task_digest or 'unset'}); "
-            f"this task needs a network created with {format_task_options(settings)}"
+            f"this task needs a network created with {task.format_init_options()}"
         )
     if status.minimum_label_votes < task.minimum_label_votes:
         _logger.warning(
