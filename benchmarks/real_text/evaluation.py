@@ -1,4 +1,4 @@
-"""One phone's metrics with each method. Every network ends with the same local fine-tuning."""
+"""One phone's metrics with each method. Every network ends with local fine-tuning."""
 
 import json
 from pathlib import Path
@@ -9,7 +9,7 @@ from benchmarks.real_text.fleet import Fleet
 from benchmarks.real_text.methods import SAMPLE_INTERVAL, get_fleet_counts, get_network
 from benchmarks.real_text.voting import ROUND_COUNT
 from tallynet.learning.keyboard.learner import PrivateText
-from tallynet.learning.keyboard.network import NetworkModel, fine_tune_weights
+from tallynet.learning.keyboard.network import FINE_TUNING, NetworkModel, fine_tune_weights
 from tallynet.learning.keyboard.predictor import (
     TABLE_KEYS,
     Evidence,
@@ -25,6 +25,8 @@ from tallynet.learning.learner import Array, State
 NO_CACHE_PATH = Path(__file__).with_name("no_cache_coefficients.json")
 # The first three count only test words of the vocabulary, which a network can predict.
 METRIC_NAMES = ("top_1", "top_3", "loss", "all_words_top_1", "held_out_loss")
+# A network that has seen the fleet's text is best fine-tuned more gently.
+FINE_TUNING_RATES = {"fedadam": 0.002, "centralized": 0.002}
 EARLY_ROUNDS = (1, 5, 10)
 _IS_FLEET_TABLE = np.array([source == "fleet" for source, _ in TABLE_KEYS])
 
@@ -42,9 +44,14 @@ class CachedNetwork(NetworkModel):
         return self._results[key]
 
 
-def fine_tune_network(fleet: Fleet, weights: State, text: PrivateText) -> CachedNetwork:
+def fine_tune_network(
+    fleet: Fleet, weights: State, text: PrivateText, name: str = ""
+) -> CachedNetwork:
+    rate = FINE_TUNING_RATES.get(name, FINE_TUNING.learning_rate)
     classes = mask_private_words(text.training.tokens, fleet.task.class_count)
-    return CachedNetwork(fine_tune_weights(weights, classes))
+    return CachedNetwork(
+        fine_tune_weights(weights, classes, FINE_TUNING._replace(learning_rate=rate))
+    )
 
 
 def remove_cache(evidence: Evidence) -> Evidence:
@@ -77,7 +84,9 @@ class PhoneEvaluation:
         return results
 
     def measure_network(self, name: str) -> dict[str, Array]:
-        network = fine_tune_network(self._fleet, get_network(self._fleet, name)[0], self._text)
+        network = fine_tune_network(
+            self._fleet, get_network(self._fleet, name)[0], self._text, name
+        )
         results = {name: self._measure_alone(network)}
         if name == "bridge":
             results["bridge, labels"] = self._measure_mixture(network, has_cache=False)

@@ -144,12 +144,14 @@ def pretrain_weights(
     return network.get_weights()
 
 
-def fine_tune_weights(weights: State, tokens: Array) -> State:
+def fine_tune_weights(
+    weights: State, tokens: Array, options: TrainingOptions = FINE_TUNING
+) -> State:
     """Return `weights` after training on `tokens`, which are classes."""
     if len(tokens) == 0:
         return weights
     network = WordNetwork.from_weights(weights)
-    Trainer(network, tokens).train_on_text(tokens, FINE_TUNING)
+    Trainer(network, tokens).train_on_text(tokens, options)
     return network.get_weights()
 
 
