@@ -115,12 +115,36 @@ benchmarks of both former models on synthetic text are in commit `f8d2ba2`.
 | **quantized, with steps of 1 root mean square** | 16.11 | 0.94 |
 | steps of 3 up and 2 down | 15.86 | 0.51 |
 
-That is 10 trials, against about 35 for the probes and the mixture, so FedAdam's figures are lower
-bounds. Training on all text in one place shows how much more it could gain.
+That is 10 trials, against about 35 for the probes and the mixture, and all of them short. It was too
+few, as the long runs on seed 11 showed (gains without and with the cache):
+
+| run | gains |
+| --- | --- |
+| quantized, 1,000 rounds with the settings above; 3.0 MB | +1.23, +0.79: hardly above 160 rounds |
+| **800 rounds, server rate 0.007, a finer download step**; 3.1 MB | +1.64, +1.05 |
+| the labels, on the same phones; 3.6 MB on the wire | +2.21, +1.14 |
+| float16, 1,600 rounds, fine-tuned at 0.004; **at 0.002** | +2.06, +1.30; +2.22, +1.41 |
+| 2 epochs on all text in one place, untuned | +1.46, +0.90 |
+
+So with the cache, the labels' lead at equal bytes is within the noise. The float16 run still has the
+higher server rate, and is probably a lower bound. Central training was meant as its ceiling, fell below
+it, and was removed as misleading.
+
+## Against the targets
+
+The gain with the cache is 1.11 (1.17, 1.02 and 1.13 by seed), against 1.22 on the tuning seed and a
+target of 1.2. The perplexity falls by 7.3%, against a target of 8%. The gate never refused the model
+of round 20, so it changes neither figure; it acts in early rounds and in small fleets.
+
+A frozen `distilgpt2`, with its own tokenizer and the votes of seed 11's 317 English phones, gains 0.59
+points of top-1 over itself with the cache (15 phones, standard error 0.13), and 6% of perplexity.
+
+`learn build` takes 22 s and 300 MB for 112 MB of text, where the first release took 43 s and 956 MB.
+Half of that time is a dictionary lookup per word. A cache of tokenized words was slower.
 
 ## The minimum of 3 votes in the demo
 
-Synthetic text, seed 1 (5 phones: seed 5), global and own top-1.
+Synthetic text, all of it present from round 1, seed 1 (5 phones: seed 5); global and own top-1.
 
 | phones | alone | minimum 1 | minimum 3 |
 | --- | --- | --- | --- |

@@ -42,8 +42,8 @@ def compare_methods(
     """Download the text, run every method, and write DIRECTORY/report.html and report.json."""
     fleets = [Fleet(directory / f"seed-{seed}") for seed in seeds]
     corpora = download_corpora(directory / "nltk")
-    networks = [(fleet, name) for name in ("fedadam", "quantized", "distilled") for fleet in fleets]
-    networks.append((fleets[0], "centralized"))
+    networks = [(fleet, name) for name in ("fedadam", "distilled") for fleet in fleets]
+    networks.append((fleets[0], "quantized"))
     results = Results()
     with ProcessPoolExecutor(worker_count) as pool:
         click.echo("pretraining and voting", err=True)

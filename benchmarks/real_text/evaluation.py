@@ -26,7 +26,7 @@ NO_CACHE_PATH = Path(__file__).with_name("no_cache_coefficients.json")
 # The first three count only test words of the vocabulary, which a network can predict.
 METRIC_NAMES = ("top_1", "top_3", "loss", "all_words_top_1", "held_out_loss")
 # A network that has seen the fleet's text is best fine-tuned more gently.
-FINE_TUNING_RATES = {"fedadam": 0.002, "centralized": 0.002}
+FINE_TUNING_RATES = {"fedadam": 0.002, "quantized": 0.003}
 EARLY_ROUNDS = (1, 5, 10)
 _IS_FLEET_TABLE = np.array([source == "fleet" for source, _ in TABLE_KEYS])
 

@@ -1,4 +1,4 @@
-"""The baselines that ship weights: FedAdam (Reddi et al., 2021), and training on all text."""
+"""The baseline that ships weights: FedAdam, with or without quantization."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -14,8 +14,6 @@ from tallynet.learning.keyboard.network import (
 )
 from tallynet.learning.learner import Array, State
 
-CENTRALIZED = TrainingOptions(2, 0.006, 256, dropout=0.05)
-
 
 class FedAdamOptions(NamedTuple):
     round_count: int
@@ -27,12 +25,6 @@ class FedAdamOptions(NamedTuple):
     # The quantization steps, in multiples of a tensor's root mean square. 0 sends float16.
     upload_step: float = 0.0
     download_step: float = 0.0
-
-
-def train_centralized(pretrained: State, texts: Sequence[Array]) -> State:
-    network, tokens = WordNetwork.from_weights(pretrained), np.concatenate(texts)
-    Trainer(network, tokens).train_on_text(tokens, CENTRALIZED)
-    return network.get_weights()
 
 
 def train_fedadam(

@@ -5,7 +5,7 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from benchmarks.real_text.federated import FedAdamOptions, train_centralized, train_fedadam
+from benchmarks.real_text.federated import FedAdamOptions, train_fedadam
 from benchmarks.real_text.fleet import Fleet
 from benchmarks.real_text.voting import ROUND_COUNT, run_rounds
 from tallynet.learning.bridge import Bridge
@@ -20,7 +20,7 @@ from tallynet.tally.histogram import count_votes, merge_tallies
 
 FEDADAM_OPTIONS = {
     "fedadam": FedAdamOptions(1600),
-    "quantized": FedAdamOptions(1000, upload_step=1, download_step=1),
+    "quantized": FedAdamOptions(800, server_rate=0.007, upload_step=1, download_step=0.7),
 }
 SAMPLE_INTERVAL = 4  # the costly rows are measured on every fourth phone
 BRIDGE_OPTIONS = {"period": 5, "stripe_count": 4, "budget_bytes": 40_000}
@@ -55,8 +55,6 @@ def get_network(fleet: Fleet, name: str, pool: Executor | None = None) -> tuple[
         if name in FEDADAM_OPTIONS:
             texts = fleet.read_training_classes()
             weights, byte_count = train_fedadam(task.weights, texts, FEDADAM_OPTIONS[name])
-        elif name == "centralized":
-            weights = train_centralized(task.weights, fleet.read_training_classes())
         elif name == "distilled":
             labels = get_label_log(fleet, "voting").select_labels(ROUND_COUNT)
             weights = distill_labels(task, task.weights, labels)

@@ -28,11 +28,8 @@ COMPARISONS = (
     ("labels", "control"),
     ("distilled", "control"),
     ("count, labels", "count"),
-    *((name, "control") for name in ("placebo", "quantized", "fedadam", "centralized")),
-    *(
-        (f"{n}, cache", "control, cache")
-        for n in ("placebo", "quantized", "fedadam", "centralized")
-    ),
+    *((name, "control") for name in ("placebo", "quantized", "fedadam")),
+    *((f"{n}, cache", "control, cache") for n in ("placebo", "quantized", "fedadam")),
     ("bridge", "control"),
     ("bridge, labels", "labels"),
     ("bridge, labels, cache", "labels, cache"),
@@ -126,7 +123,7 @@ def write_report(results: Results, runs: list[State], directory: Path) -> None:
         },
     }
     (directory / "report.json").write_text(json.dumps(tables, indent=1) + "\n")
-    _plot_gains(results, sample).savefig(image := io.BytesIO(), format="png", dpi=110)
+    _plot_gains(results).savefig(image := io.BytesIO(), format="png", dpi=110)
     (directory / "report.png").write_bytes(image.getvalue())
     (directory / "report.html").write_text(
         _PAGE_START.replace("IMAGE", base64.b64encode(image.getvalue()).decode())
@@ -144,14 +141,12 @@ def _format_table(title: str, rows: dict[str, dict[str, Any]]) -> str:
     return f"<h2>{title}</h2><table>{body}</table>"
 
 
-def _plot_gains(results: Results, sample: list[PhoneKey]) -> Figure:
+def _plot_gains(results: Results) -> Figure:
     figure = Figure(figsize=(12, 3.4), layout="constrained")
     methods, rounds, phones = figure.subplots(1, 3)
 
     def measure_gains(names: list[str]) -> tuple[list[float], list[float]]:
-        rows = [
-            results.compare_methods(f"{name}, cache", "control, cache", sample) for name in names
-        ]
+        rows = [results.compare_methods(f"{name}, cache", "control, cache") for name in names]
         return [row["top-1 gain"] for row in rows], [row["standard error"] for row in rows]
 
     megabytes = {name: np.mean(counts) / 1e6 for name, counts in results.byte_counts.items()}
