@@ -186,12 +186,14 @@ the other seeds never exceed M rollbacks.
 Two throwaway generators then combined the manual's procedures with the simulator's crashes, pauses and cuts.
 Replacing disks in turn passed 282 runs with 1,343 replacements, on `0d2da51`. Removals, with each removed peer's disk
 wiped, passed 215 runs with 367 removals, on `03756e4`. The first generator at first included cells of one holder,
-which tolerate no rollback; 8 of 128 runs failed, and the four that were traced or had a setting of 2 holders
-all lost the only holder of a cell.
+which tolerate no rollback; 8 of 128 runs failed, all with `holders_per_cell` at 1 or 2. The two that were
+traced had lost the only holder of a cell, so cells under 3 holders were then left out.
 
 | fault | found by | fix |
 | --- | --- | --- |
 | Idle peers pinged lost relays 19 times as often as in 0.1.0: 13,442 pings in 100 s, against 693, with 30 of 100 peers down (simulated). | A test had been narrowed to stop only leaves. | `131128c`: 2,140 |
+| That fix pinged one random skipped candidate. An outbound-only peer missed the returned standby for 150 s, and a bare quorum stalled. | Seed 71006643 on `112942a` | `1b902d6`: such a peer pings each one. |
+| Three removals stayed *leaving*, one for 540 s. They waited for wiped holders, which refill a retained round in about 10 s, although every cell could spare the leaving peers. | `soak` on 8 machines, `112942a` | `5367e8a`: only rounds whose cell falls below its required fragments delay a removal. |
 | Every learner of the soak exited at once: the harness's proxy did not answer the client's challenge. | `soak`, `process_failed` | The proxy answers it. |
 | `carry_over` left fewer fragments than a vote needs, at most sizes. The product was right. | 48 peers, `vote_not_carried` | The workload aborts by a join. |
 | Nothing read the status during a delay, so `storage_error_missing` could not pass. | Reading | The client reads it after each poll without labels. |
@@ -218,4 +220,5 @@ log references, the draining close, the table of roles, chain tags, removals in 
 | Lost fragments: frames are dropped, for a cut; repair waits for TCP to give up | As strict: a cut now only delays frames. |
 | Corrupt rows are altered without a restart | As strict: it still requires the mismatch, and no answer. |
 | A rebalance at 15%, for 5% | A change of design; both sides of the limit are asserted. |
+| Duelling proposers: the cut follows the first chunk, not a fixed time | As strict: it now always falls inside the transfer. |
 | Undecodable slices and uploads; acknowledged votes in `tests/cluster/` | Stricter. |
