@@ -1,7 +1,10 @@
 """Synthetic keyboard text: six disjoint languages, bilingual phones and private slang.
 
 Every sample is a pure function of the seed, a `Stream` and the phone's index, so one process can
-generate one phone's data without the data of any other. docs/learning.md describes the model.
+generate one phone's data without the data of any other.
+
+The languages have Zipf vocabularies, and the next word depends on the last two. A phone has 2,000
+to 50,000 examples, on average a sixth of them in a second language. This favors the count model.
 """
 
 import enum
