@@ -222,3 +222,54 @@ log references, the draining close, the table of roles, chain tags, removals in 
 | A rebalance at 15%, for 5% | A change of design; both sides of the limit are asserted. |
 | Duelling proposers: the cut follows the first chunk, not a fixed time | As strict: it now always falls inside the transfer. |
 | Undecodable slices and uploads; acknowledged votes in `tests/cluster/` | Stricter. |
+
+## Runs for 0.2.0
+
+The local machine was shared, so its times mean little. No run violated a rule of the five promises.
+
+| commit | test | requests | result |
+| --- | --- | ---: | --- |
+| `8158ab2` | 20 fault workloads, 5 to 60 peers; 11 of them with a second, separately written checker | | 19 pass; `carry_over`, above |
+| `8158ab2` | `soak`, 20 peers, 150 rounds | 22,407 | The learners exited, above. |
+| `03756e4` | seeds 50,000,000 to 50,000,599 | | pass |
+| `38756f2` | 5 fault workloads, 12 to 48 peers | | pass |
+| `4d26b70` | `soak`, 20 peers, 150 rounds | 22,054 | pass |
+| `4d26b70` | `soak`, 30 peers, 100 rounds | 21,081 | One removal is unfinished, below. |
+| `112942a` | 240 peers, 80 rounds | 139,028 | pass |
+| `112942a` | 160 peers, 80 rounds | 94,495 | Three removals are unfinished, above. |
+| `112942a` | seeds 71,000,000 to 71,011,999 | | 71006643 fails, above. |
+| `5367e8a` | 240 peers, 80 rounds | 137,747 | pass |
+| `5367e8a` | 160 peers, 80 rounds | 95,159 | pass; each removal takes at most 5 decisions |
+| `5367e8a` | 6 fault workloads, 12 to 60 peers, with the second checker | | pass |
+| `5367e8a` | `soak`, 30 peers, 100 rounds | 21,112 | One removal is unfinished, below. |
+| `5367e8a` | seeds 72,000,000 to 72,011,999 | | 72001188 fails, below. |
+
+| run | arguments of `harness.run soak` |
+| --- | --- |
+| 240 peers | `--seed 201 --rounds 80 --round-interval 6 --set faults_per_round=0 change_share=0.05 voting_seconds=2` |
+| 160 peers | `--seed 202 --rounds 80 --set has_partitions=0 outbound_only_share=0.5 change_share=0.05` |
+| 30 peers | `--seed 102 --rounds 100 --set outbound_only_share=0.6` |
+
+All machines had 3 cores. The 160 peers ran in two sites, 80 ms apart, with 0.5% packet loss. The 240 ran in three sites,
+70, 120 and 160 ms apart, with 24 learners, 12 joins and 12 removals. Their faults on `5367e8a`, in order:
+
+1. Power loss in one site for 25 s, then on all machines for 8 s.
+2. A full disk on one machine for 48 s.
+3. One site cut off for 33 s; one paused for 23 s; one site's outgoing packets lost for 28 s, with two clocks an hour off.
+4. Two halves cut apart for 31 s.
+5. Power loss on five machines. Three return with empty disks after 15 s, and the others after 50 s.
+
+None of these runs aborted an attempt, although step 5 was meant to. So only `carry_over` and the simulator
+exercised the carry-over of votes.
+
+## Still open
+
+- **A handover on slow links takes minutes.** With 30 peers, the cell has under 12 holders and can spare none, so 55
+  rounds of fragments must be recreated at a quarter of the link. On `4d26b70` most were, 205 s after the removal
+  began, when the run ended. The manual promises no time, and the harness expects every removal by the last round. The
+  rule is unchanged.
+- **Seed 72001188 is slow, not stuck.** Its removal needs two decisions, and each aborts a round that has a vote, which
+  is allowed only after 60 s. The first came after 75 s, the handover took 30 s, and the second came 170 to 180 s after the
+  request. Without the change of `5367e8a` the seed takes another course and passes. The limit is unchanged.
+- **A lost tally keeps `first_missing_round` set** until its round expires, so the manual's procedure for disks cannot continue.
+- **A wiped holder refills slowly:** about 10 s for each retained round with 160 peers, on links that were nearly idle.
