@@ -24,7 +24,7 @@ COLORS = {"tallynet": "#0072b2", "flower": "#d55e00", "bare_server": "#555555"}
 OTHER_COLOR = "#009e73"
 LATENCY_STYLES = {"live_fleet": ("", "-"), "live_fleet_control": (", no dropouts", "--")}
 # label, field, figure, unit, line style
-TIME_SERIES = (("", "after_start_seconds", "p99", 1, "-"),)
+TIME_SERIES = (("", "after_submit_seconds", "p99", 1, "-"),)
 BYTE_SERIES = (
     (": mean upload", "sent_bytes", "mean", 1e3, "-"),
     (": worst peer's upload", "sent_bytes", "max", 1e3, ":"),
