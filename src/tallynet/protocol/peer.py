@@ -280,6 +280,7 @@ class Peer:
     def get_status(self) -> Status:
         epoch, cell = self._history.epoch, self._attempt.cell if self._attempt else None
         voter = self._attempt.voter if self._attempt else None
+        leaders = cell.iterate_leaders(epoch.height) if cell else ()
         cause, progress = self._diagnose_round()
         return Status(
             peer=self._identity.index,
@@ -289,9 +290,9 @@ class Peer:
             attempt=epoch.attempt,
             height=epoch.height,
             registered_count=len(epoch.registry.members),
-            proposer=self._find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
+            proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
             cell=cell.index if cell else None,
-            cell_leader=self._find_unsuspected(cell.iterate_leaders(epoch.height) if cell else ()),
+            cell_leader=self._detector.find_unsuspected(leaders),
             progress=progress,
             cause=cause,
             conflicting_peers=list(self.conflicting_peers),
@@ -378,9 +379,6 @@ class Peer:
         round_number = self._repair.find_missing_round()
         return round_number or (None if self.is_ready else self.last_final_round + 1)
 
-    def _find_unsuspected(self, candidates: Iterable[int]) -> int | None:
-        return next((p for p in candidates if p not in self._detector.suspected), None)
-
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         quorum = self.registry.compute_quorum(self._identity.settings)
         return diagnose_round(
@@ -418,7 +416,7 @@ class Peer:
         if self._attempt is None or message.height != self._history.height + 1:
             return
         self._chosen_hash = message.decision_hash
-        self._apply_chosen_proposal()
+        self._apply_chosen_proposal()  # the proposer's own message does not pass `handle_message`
 
     def _get_fetch_delay(self, message: Message) -> float:
         """Return how long to wait for the relay tree, which normally brings the next decision."""

@@ -84,6 +84,10 @@ class FailureDetector:
     def has_failed_since(self, peer: int, time: float) -> bool:
         return self._failure_times.get(peer, -math.inf) >= time
 
+    def find_unsuspected(self, candidates: Iterable[int]) -> int | None:
+        """Like `select_peer`, but watch no peer."""
+        return next((peer for peer in candidates if peer not in self.suspected), None)
+
     def watch_peer(self, peer: int) -> bool:
         """Watch `peer` for the next few ticks. Return whether it is believed to be reachable."""
         if peer == self._index:

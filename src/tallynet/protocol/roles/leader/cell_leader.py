@@ -109,7 +109,7 @@ class CellLeader:
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
-        if next(self._cell.iterate_leaders(self._epoch.height)) == self._index:
+        if self._connected_leaders[0] == self._index:
             self._log.check_timeouts()
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:

@@ -148,8 +148,7 @@ class Heartbeats:
         return epoch.layout.iterate_node_candidates(parent)
 
     def _find_server(self, served: _ServedNode) -> int | None:
-        suspected = self._detector.suspected
-        return next((peer for peer in self._iterate_servers(served) if peer not in suspected), None)
+        return self._detector.find_unsuspected(self._iterate_servers(served))
 
     def _check_server(self, served: _ServedNode) -> None:
         """Watch candidates only after a failure, since a watch wakes the peer on every tick."""
