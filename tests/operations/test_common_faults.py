@@ -218,7 +218,10 @@ def test_peers_that_start_in_two_partitions_form_one_network(first_side_count):
 
     assert len(run_round(simulation, peers).counted) == len(peers)
     assert sum(isinstance(d.outcome, Bootstrap) for d in simulation.chain.decisions) == 1
-    assert len({node.process.peer.read_decision(1) for node in simulation.nodes.values()}) == 1
+    assert (
+        len({node.process.peer.requests.read_decision(1) for node in simulation.nodes.values()})
+        == 1
+    )
 
 
 def test_peers_whose_clocks_differ_by_years_are_accepted(prepare_network):

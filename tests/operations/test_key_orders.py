@@ -40,7 +40,7 @@ def sign_with(simulation, change, private_key=OPERATOR_PRIVATE_KEY):
 
 def submit_orders(simulation, *orders):
     process = simulation.nodes[0].process
-    process.peer.submit_key_orders(
+    process.peer.requests.submit_key_orders(
         [sign_with(simulation, o) for o in orders], process.clock.read_time()
     )
     process.request_flush()
@@ -106,7 +106,7 @@ def test_rotation_ends_the_old_key_and_keeps_the_enrollment_keys(simulation):
     start_peers(simulation, [5])
     process = simulation.nodes[0].process
     removal = sign_with(simulation, Removal(4), NEW_OPERATOR_KEY.private_key)
-    process.peer.submit_removals([removal], process.clock.read_time())
+    process.peer.requests.submit_removals([removal], process.clock.read_time())
     process.request_flush()
     simulation.wait_until(lambda: 4 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
@@ -138,7 +138,7 @@ def test_pending_removal_of_the_old_key_does_not_block_later_changes(simulation)
         KeyOrder(40, "enroll", ENROLLMENT_KEY.public_key, 5, 6),
         NEW_OPERATOR_KEY.private_key,
     )
-    process.peer.submit_key_orders([order], process.clock.read_time())
+    process.peer.requests.submit_key_orders([order], process.clock.read_time())
     process.request_flush()
     simulation.wait_until(lambda: process.peer.keyring.sequence == 40, TIMEOUT_SECONDS, "the order")
     assert len(simulation.registered) == PEER_COUNT

@@ -104,9 +104,11 @@ class MutatingNetwork:
             vector = np.array(random.choices(range(-1, 4), k=SETTINGS.probe_count), np.int32)
             vote = Vote(vector, compute_vector_digest(vector))
             if peer.is_ready and random.random() < 0.3:
-                peer.submit_vote(peer.last_final_round + 1, vote, self.now)
+                peer.requests.submit_vote(peer.last_final_round + 1, vote, self.now)
                 if peer.last_final_round and random.random() < 0.1:
-                    peer.read_tally(peer.last_final_round, 0, SETTINGS.probe_count, self.now)
+                    peer.requests.read_tally(
+                        peer.last_final_round, 0, SETTINGS.probe_count, self.now
+                    )
             self.apply_effects(index)
         for _ in range(min(len(self.queue) * 4, 1_000)):
             if not self.queue:

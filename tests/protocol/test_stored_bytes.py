@@ -60,7 +60,9 @@ def test_decision_is_stored_and_sent_as_it_was_proposed():
     start_peers(simulation, [absent_peer])  # it gets the decision in a `HistoryPage`
     simulation.wait_for_catch_up(range(5), TIMEOUT_SECONDS)
 
-    assert {process.peer.read_decision(2) for process in simulation.list_processes()} == {data}
+    assert {process.peer.requests.read_decision(2) for process in simulation.list_processes()} == {
+        data
+    }
     assert simulation.chain.decisions[2].previous_hash == hashlib.sha256(data).digest()
 
 

@@ -67,11 +67,13 @@ def test_port_in_use_is_named(prepare_network, is_api_port):
     assert not peer.has_logged("Traceback")
 
 
-@pytest.mark.parametrize("method", ["handle_write_done", "submit_vote"])
+@pytest.mark.parametrize("method", ["Peer.handle_write_done", "ClientRequests.submit_vote"])
 def test_exception_from_the_protocol_ends_the_process(prepare_network, method):
     _, [peer] = prepare_network(1)
-    peer.start(f"from tallynet.protocol.peer import Peer; Peer.{method} = lambda *_: 1 / 0")
-    if method == "submit_vote":
+    peer.start(
+        f"from tallynet.protocol.peer import ClientRequests, Peer; {method} = lambda *_: 1 / 0"
+    )
+    if method.endswith("submit_vote"):
         peer.wait_for_state()
         with pytest.raises(ConnectionError):
             peer.put_vote(1, generate_vote(0))

@@ -70,7 +70,7 @@ def deliver_message(simulation, sender, destination, message):
     It bypasses the event queue of the process, so that the caller gets any `RemoteProtocolError`.
     """
     process = simulation.nodes[destination].process
-    if message.height <= process.peer.get_status().height:  # it can compare the chain tag
+    if message.height <= process.peer.requests.get_status().height:  # it can compare the chain tag
         message = process.peer.tag_message(message)
     process.peer.handle_message(sender, message, process.clock.read_time())
     process.request_flush()
@@ -86,7 +86,7 @@ def list_abort_reasons(simulation):
 
 
 def get_status(simulation, peer):
-    return simulation.nodes[peer].process.peer.get_status()
+    return simulation.nodes[peer].process.peer.requests.get_status()
 
 
 def count_sent_messages(simulation):

@@ -39,7 +39,7 @@ def test_diverged_peer_neither_votes_nor_delays_the_round(role, missed_round_cou
     for _ in range(2):  # each must be final long before the straggler timeout
         assert sorted(run_round(simulation, others).counted) == others
 
-    status = process.peer.get_status()
+    status = process.peer.requests.get_status()
     assert (status.state, status.cause) == ("catching_up", "diverged")
     assert "another chain" in status.progress.reason
     assert set(status.conflicting_peers) <= set(others) and len(status.conflicting_peers) >= 3
@@ -120,4 +120,4 @@ def test_diverged_peer_refuses_a_page_that_its_previous_process_requested():
 
     process.receive_frame(0, [page])
 
-    assert process.peer.get_status().height == height
+    assert process.peer.requests.get_status().height == height

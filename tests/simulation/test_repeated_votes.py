@@ -31,7 +31,7 @@ def start_with_voter(**settings):
 def poll_vote(simulation, voter, values):
     process = simulation.nodes[voter].process
     vote = Vote(np.array(values, np.int32), hash_integers(values))
-    result = process.peer.submit_vote(1, vote, process.clock.read_time())
+    result = process.peer.requests.submit_vote(1, vote, process.clock.read_time())
     simulation.promises.check_vote_result(process, 1, vote, result)
     process.request_flush()
     return result.state

@@ -32,8 +32,8 @@ def test_overlapping_reads_hold_a_bounded_number_of_rows():
     peer, now = simulation.nodes[0].process.peer, simulation.scheduler.now
     ranges = list(itertools.combinations(range(0, PROBE_COUNT + 1, PROBE_COUNT // 10), 2))
     for start, stop in ranges:
-        peer.read_tally(1, start, stop, now)
-    jobs = peer._height_states.get_state(peer.get_record(1).height).runner._jobs
+        peer.requests.read_tally(1, start, stop, now)
+    jobs = peer._height_states.get_state(peer.requests.get_record(1).height).runner._jobs
     assert sum(len(key) for key in jobs if isinstance(key, range)) <= 4 * PROBE_COUNT
     simulation.clients[0].read_tally(1, range(1, PROBE_COUNT - 1))
     read_tally(simulation, 0, 1)
@@ -136,7 +136,7 @@ def test_counted_vote_is_acknowledged_again_after_the_retention():
 
     vector = parse_vector(bytes(4 * PROBE_COUNT), PROBE_COUNT, 5)
     process, vote = simulation.nodes[0].process, Vote(vector, hash_integers([0] * PROBE_COUNT))
-    result = process.peer.submit_vote(1, vote, process.clock.read_time())
+    result = process.peer.requests.submit_vote(1, vote, process.clock.read_time())
     assert result.state is VoteState.ACKNOWLEDGED
 
 

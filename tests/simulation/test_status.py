@@ -89,7 +89,7 @@ def test_any_peer_learns_who_has_not_voted_and_who_is_unreachable():
     process, replies = simulation.nodes[19].process, []
 
     def fetch_attendance():
-        replies.append(process.peer.fetch_attendance(process.clock.read_time()))
+        replies.append(process.peer.requests.fetch_attendance(process.clock.read_time()))
         process.request_flush()
         return replies[-1] is not None
 

@@ -1,12 +1,11 @@
 """One peer's whole protocol: events in, effects out.
 
-The driver reports events through the `handle_` methods, then calls `collect_effects`. Client
-requests are idempotent polls: the driver repeats one when `Effects.has_progress` is set, and well
-within `Timing.demand_lease_seconds`, which renews the demand for what the peer is fetching for it.
+The driver reports events through the `handle_` methods, then calls `collect_effects`.
+`Peer.requests` serves the peer's own client.
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 from msgspec.structs import replace
@@ -17,13 +16,8 @@ from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.chain.round_records import (
-    build_current_record,
-    build_final_record,
-    find_opened_time,
-)
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
-from tallynet.protocol.diagnosis import diagnose_round
+from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.dispatcher import Dispatcher, Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
@@ -35,15 +29,8 @@ from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
-    Cause,
     Effects,
-    Key,
-    RoundRecord,
-    Status,
     StorageReader,
-    Table,
-    VoteResult,
-    VoteState,
 )
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
@@ -58,12 +45,9 @@ from tallynet.protocol.messages.history import (
 )
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
-from tallynet.protocol.messages.monitoring import AttendanceReply, Heartbeat, HeartbeatReply
+from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.records.decision import Decision, Final
-from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.permission import TallyPermission
-from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
@@ -71,15 +55,11 @@ from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
-from tallynet.protocol.roles.voter.final_vote import check_final_vote
-from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
-from tallynet.tally.histogram import Tally
-from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
 
@@ -164,6 +144,23 @@ class Peer:
             self._height_states.handle_message,
             lambda: None if self._attempt is None else self._attempt.handlers,
         )
+        self.requests = ClientRequests(
+            self._identity,
+            self._clock,
+            self._disk,
+            self._history,
+            self._detector,
+            self._conflicts,
+            self._labels,
+            self._height_states,
+            self._authorizer,
+            self._membership,
+            self._repair,
+            self._heartbeats,
+            lambda: self._attempt,
+            lambda: self.is_ready,
+            lambda: self._is_write_stalled,
+        )
         self._attempt = self._start_attempt()
 
     # Events
@@ -241,7 +238,7 @@ class Peer:
         """Return `message` as this peer sends it."""
         return replace(message, chain_tag=self._history.get_chain_tag(message.height))
 
-    # Client requests
+    # State that the driver reads
 
     @property
     def is_ready(self) -> bool:
@@ -265,11 +262,6 @@ class Peer:
         return self._history.last_final_round
 
     @property
-    def opened_time(self) -> float | None:
-        """The Unix time at which the open round began."""
-        return find_opened_time(self._history, self._history.epoch.round_number)
-
-    @property
     def keyring(self) -> Keyring:
         return self._history.keyring
 
@@ -277,118 +269,12 @@ class Peer:
     def registry(self) -> Registry:
         return self._history.epoch.registry
 
-    def get_status(self) -> Status:
-        epoch, cell = self._history.epoch, self._attempt.cell if self._attempt else None
-        voter = self._attempt.voter if self._attempt else None
-        leaders = cell.iterate_leaders(epoch.height) if cell else ()
-        cause, progress = self._diagnose_round()
-        return Status(
-            peer=self._identity.index,
-            state="ready" if self.is_ready else "catching_up",
-            last_final_round=self.last_final_round,
-            first_missing_round=self._find_missing_round(),
-            attempt=epoch.attempt,
-            height=epoch.height,
-            registered_count=len(epoch.registry.members),
-            proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
-            cell=cell.index if cell else None,
-            cell_leader=self._detector.find_unsuspected(leaders),
-            progress=progress,
-            cause=cause,
-            conflicting_peers=list(self.conflicting_peers),
-            vote="none" if voter is None else voter.state,
-            pending_removals=self._membership.describe_removals(),
-        )
-
-    def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
-        self._clock.advance_time(now)
-        if self._attempt is None or not self.is_ready:
-            return VoteResult(VoteState.CATCHING_UP)
-        if round_number == self._history.epoch.round_number:
-            return self._attempt.voter.submit_vote(vote)
-        if 1 <= round_number <= self.last_final_round:
-            decision, final = self._history.get_final(round_number)
-            index, height_states = self._identity.index, self._height_states
-            return check_final_vote(index, vote, decision, final, self._disk, height_states)
-        return VoteResult(VoteState.ROUND_NOT_OPEN)
-
-    def get_record(self, round_number: int) -> RoundRecord | None:
-        attempt = self._attempt
-        if 1 <= round_number <= self.last_final_round:
-            return build_final_record(self._history, self._identity.settings, round_number)
-        if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
-            return None
-        is_sealed = attempt.round_status is not None and attempt.round_status.is_sealed
-        return build_current_record(self._history, is_sealed, self._diagnose_round()[1])
-
-    def fetch_attendance(self, now: float) -> AttendanceReply | None:
-        """Return the proposer's view of the open attempt, or None while it is being fetched."""
-        self._clock.advance_time(now)
-        return None if self._attempt is None else self._attempt.attendance.fetch_attendance()
-
-    def read_labels(self, round_number: int, now: float) -> Labels | None:
-        """Return the labels of a final round, or None while they are being fetched."""
-        assert 1 <= round_number <= self.last_final_round
-        self._clock.advance_time(now)
-        return self._labels.fetch_labels(round_number)
-
-    def is_retained(self, round_number: int) -> bool:
-        return round_number >= self._history.first_retained_round
-
-    def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
-        """Return whether the other peers will serve this one the parts of that tally."""
-        is_own = permission is None or permission.reader == self._identity.index
-        return self._authorizer.is_tally_permitted(round_number, permission if is_own else None)
-
-    def read_tally(
-        self,
-        round_number: int,
-        start: int,
-        stop: int,
-        now: float,
-        permission: TallyPermission | None = None,
-    ) -> Tally | None:
-        """Return rows of a final, retained round, or None while they are being computed."""
-        self._clock.advance_time(now)
-        decision, final = self._history.get_final(round_number)
-        height_state = self._height_states.get_state(decision.height)
-        if height_state is None:
-            return None
-        return height_state.runner.read_rows(start, stop, final.tally_digest, permission)
-
-    def read_decision(self, height: int) -> bytes | None:
-        return self._disk.read_row(Key(Table.DECISION, height))
-
     def read_removal(self, peer: int) -> Removal:
         return self._history.read_removal(peer)
-
-    def submit_removals(self, removals: list[Removal], now: float) -> None:
-        """The caller has verified their signatures with `keyring`."""
-        self._clock.advance_time(now)
-        self._membership.submit_removals(removals)
-
-    def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
-        self._clock.advance_time(now)
-        self._membership.submit_key_orders(orders)
 
     @property
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
-
-    def _find_missing_round(self) -> int | None:
-        round_number = self._repair.find_missing_round()
-        return round_number or (None if self.is_ready else self.last_final_round + 1)
-
-    def _diagnose_round(self) -> tuple[Cause, Progress]:
-        quorum = self.registry.compute_quorum(self._identity.settings)
-        return diagnose_round(
-            self._attempt,
-            self._heartbeats,
-            quorum,
-            self._is_write_stalled,
-            self.is_diverged,
-            is_registered=self._identity.index in self.registry.members,
-        )
 
     # Messages
 

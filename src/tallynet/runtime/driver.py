@@ -108,7 +108,7 @@ class Driver(PeerDriver):
 
     def get_status(self) -> Status:
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
-        status = self.peer.get_status()
+        status = self.peer.requests.get_status()
         cause: Cause
         if self._exclusion is not None:
             cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]

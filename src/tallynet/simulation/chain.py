@@ -55,7 +55,7 @@ class Chain:
     def observe_process(self, process: Process) -> int:
         """Check the decisions that `process` has learned since the last call. Return its height."""
         height = self._process_heights.get(process, 1)
-        while (encoded := process.peer.read_decision(height)) is not None:
+        while (encoded := process.peer.requests.read_decision(height)) is not None:
             if height > len(self.decisions):
                 self._append_decision(encoded)
             elif encoded != self.decisions[height - 1].encoded:

@@ -109,7 +109,7 @@ class Client:
         self.schedule_poll(_POLL_INTERVAL_SECONDS)
 
     def _poll_vote(self, round_number: int, vote: Vote, process: Process) -> bool:
-        result = process.peer.submit_vote(round_number, vote, process.clock.read_time())
+        result = process.peer.requests.submit_vote(round_number, vote, process.clock.read_time())
         self._promises.check_vote_result(process, round_number, vote, result)
         if result.state in (VoteState.PENDING, VoteState.CATCHING_UP):
             return False
@@ -126,10 +126,12 @@ class Client:
         peer = process.peer
         if not peer.is_ready:
             return False
-        self._promises.check_record(process, round_number, peer.get_record(round_number))
+        self._promises.check_record(process, round_number, peer.requests.get_record(round_number))
         if round_number > peer.last_final_round:
             return False
-        if (labels := peer.read_labels(round_number, process.clock.read_time())) is not None:
+        if (
+            labels := peer.requests.read_labels(round_number, process.clock.read_time())
+        ) is not None:
             self._promises.check_labels(process, round_number, labels)
         return labels is not None
 
@@ -137,14 +139,14 @@ class Client:
         peer, now = process.peer, process.clock.read_time()
         if not peer.is_ready or round_number > peer.last_final_round:
             return False
-        if not peer.is_retained(round_number):
+        if not peer.requests.is_retained(round_number):
             return True
         permission = None
         if self._settings.minimum_label_votes > 1:
             genesis_digest = self.node.environment.scenario.genesis.compute_digest()
             permission = TallyPermission(round_number, process.index)
             permission = sign_change(permission, OPERATOR_PRIVATE_KEY, genesis_digest)
-        tally = peer.read_tally(round_number, probes.start, probes.stop, now, permission)
+        tally = peer.requests.read_tally(round_number, probes.start, probes.stop, now, permission)
         if tally is not None:
             self._promises.check_tally(process, round_number, probes, tally)
         return tally is not None

@@ -55,7 +55,7 @@ def _submit_vote(simulation: Simulation, process: Process) -> None:
         return
     peer, values = process.peer, [0] * simulation.scenario.genesis.settings.probe_count
     vote = Vote(np.array(values, np.int32), reference.hash_integers(values))
-    result = peer.submit_vote(peer.last_final_round + 1, vote, process.clock.read_time())
+    result = peer.requests.submit_vote(peer.last_final_round + 1, vote, process.clock.read_time())
     if result.state is not VoteState.CATCHING_UP:
         raise ViolationError("divergence", f"peer {process.index} is ready on another chain")
     simulation.scheduler.call_later(_POLL_INTERVAL_SECONDS, _submit_vote, simulation, process)

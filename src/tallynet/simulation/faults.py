@@ -153,7 +153,7 @@ class FaultInjector:
         node = self._random.choice(list(self._simulation.nodes.values()))
         if node.process is None:
             return node
-        status = node.process.peer.get_status()
+        status = node.process.peer.requests.get_status()
         role = self._random.choice([None, None, status.proposer, status.cell_leader])
         return node if role is None else self._simulation.nodes[role]
 

@@ -101,7 +101,7 @@ class Maintenance:
     def _wait_for_repair(self, node: Node) -> None:
         def is_repaired() -> bool:
             assert node.process is not None
-            return node.process.peer.get_status().first_missing_round is None
+            return node.process.peer.requests.get_status().first_missing_round is None
 
         description = f"the repair of peer {node.index}"
         self._simulation.wait_until(is_repaired, _STEP_TIMEOUT_SECONDS, description)

@@ -92,7 +92,7 @@ class Simulation:
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
         removals = [self.sign_change(Removal(peer)) for peer in peers]
-        process.peer.submit_removals(removals, process.clock.read_time())
+        process.peer.requests.submit_removals(removals, process.clock.read_time())
         process.request_flush()
 
     def count_marks(self) -> Counter[Mark]:
@@ -103,7 +103,7 @@ class Simulation:
         return (
             process is not None
             and process.peer.is_ready
-            and process.peer.read_decision(len(self.chain.decisions)) is not None
+            and process.peer.requests.read_decision(len(self.chain.decisions)) is not None
         )
 
     def wait_until(self, condition: Callable[[], bool], timeout: float, description: str) -> None:
@@ -143,7 +143,7 @@ class Simulation:
     def _describe_peers(self) -> str:
         lines = []
         for process in self.list_processes()[:40]:
-            status = process.peer.get_status()
+            status = process.peer.requests.get_status()
             lines.append(
                 f"  peer {status.peer}: {status.state}, height {status.height},"
                 f" proposer {status.proposer}, cell {status.cell}, leader {status.cell_leader};"

@@ -28,7 +28,7 @@ class Clock(Protocol):
 
 
 class PeerClock:
-    """The `Clock`, with the methods that only `Peer` calls."""
+    """The `Clock`, with the methods that only `Peer` and its `ClientRequests` call."""
 
     def __init__(
         self,

@@ -21,6 +21,7 @@ class FleetRoutes:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
+        self._requests = driver.peer.requests
         # An index of the decisions below `_next_height`, built by the first request for members.
         self._next_height = BOOTSTRAP_HEIGHT
         self._first_rounds: dict[int, int] = {}  # by peer that has joined
@@ -56,7 +57,7 @@ class FleetRoutes:
 
     async def get_attendance(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)
-        while (reply := self._peer.fetch_attendance(time.monotonic())) is None:
+        while (reply := self._requests.fetch_attendance(time.monotonic())) is None:
             self._driver.schedule_flush()
             if (remaining := deadline - time.monotonic()) <= 0:
                 explanation = explain_status(self._driver.get_status())
@@ -83,7 +84,7 @@ class FleetRoutes:
         finals: dict[int, PeerSet] = {}
         stop_height = self._next_height + _DECISIONS_PER_STEP
         while self._next_height < stop_height:
-            if (encoded := self._peer.read_decision(self._next_height)) is None:
+            if (encoded := self._requests.read_decision(self._next_height)) is None:
                 break
             decision = Decision.decode_record(encoded)
             next_round = decision.compute_next_position().round_number

@@ -36,7 +36,11 @@ class _PeerCollector(Collector):
             ("quorum", "Votes that the open round needs.", status.progress.quorum),
             ("reachable_peers", "Peers that are reachable.", status.progress.reachable_count),
             ("vote_pending", "1 while this peer's vote is not admitted.", status.vote == "pending"),
-            ("round_opened_timestamp_seconds", "When the round opened.", driver.peer.opened_time),
+            (
+                "round_opened_timestamp_seconds",
+                "When the round opened.",
+                driver.peer.requests.opened_time,
+            ),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             ("storage_failing", "1 while writes fail.", driver.storage_error is not None),
         )

@@ -59,6 +59,7 @@ class Routes:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
+        self._requests = driver.peer.requests
         self._settings = driver.directory.genesis.settings
         self._npz_encoder = NpzEncoder(self._settings.class_count)
 
@@ -104,7 +105,7 @@ class Routes:
 
         def submit_vote() -> VoteResult | None:
             nonlocal is_pending
-            result = self._peer.submit_vote(round_number, vote, time.monotonic())
+            result = self._requests.submit_vote(round_number, vote, time.monotonic())
             self._driver.schedule_flush()
             is_pending |= result.state is VoteState.PENDING
             return None if result.state in (VoteState.PENDING, VoteState.CATCHING_UP) else result
@@ -125,7 +126,7 @@ class Routes:
     async def get_record(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         await self._wait_until_final(round_number, parse_timeout(request))
-        if (record := self._peer.get_record(round_number)) is None:
+        if (record := self._requests.get_record(round_number)) is None:
             raise ApiError(404, "round_not_open", f"round {round_number} is not open yet")
         return build_json_response(record)
 
@@ -143,7 +144,7 @@ class Routes:
         labels = await self._fetch_final_result(
             round_number,
             parse_timeout(request),
-            lambda: self._peer.read_labels(round_number, time.monotonic()),
+            lambda: self._requests.read_labels(round_number, time.monotonic()),
         )
         if labels is None:
             message = f"the labels of round {round_number} are being fetched from other peers"
@@ -156,12 +157,14 @@ class Routes:
         permission = self._check_permission(round_number, request.query.get("permission"))
 
         def read_tallies() -> list[Tally] | None:
-            if not self._peer.is_retained(round_number):
+            if not self._requests.is_retained(round_number):
                 retention = f"only the last {self._settings.retained_round_count} are retained"
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
             if start == stop:
                 return []
-            tally = self._peer.read_tally(round_number, start, stop, time.monotonic(), permission)
+            tally = self._requests.read_tally(
+                round_number, start, stop, time.monotonic(), permission
+            )
             return None if tally is None else [tally]
 
         is_fetched = await self._fetch_final_result(
@@ -178,7 +181,7 @@ class Routes:
     async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")
         decision = await self._poll_result(
-            lambda: self._peer.read_decision(height), parse_timeout(request)
+            lambda: self._requests.read_decision(height), parse_timeout(request)
         )
         if decision is not None:
             return Response(decision, MESSAGEPACK_TYPE)
@@ -204,9 +207,9 @@ class Routes:
             message = f"index {removal.index} was issued twice; the revoked key is not registered"
             raise ApiError(409, "other_key", message)
         if body.key_orders:
-            self._peer.submit_key_orders(body.key_orders, time.monotonic())
+            self._requests.submit_key_orders(body.key_orders, time.monotonic())
         if body.removals:
-            self._peer.submit_removals(body.removals, time.monotonic())
+            self._requests.submit_removals(body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
 
@@ -227,7 +230,7 @@ class Routes:
             permission = TallyPermission.parse_text(text) if text else None
         except ValueError as error:
             raise ApiError(403, "permission_required", str(error)) from error
-        if not self._peer.is_tally_permitted(round_number, permission):
+        if not self._requests.is_tally_permitted(round_number, permission):
             message = (
                 f"labels need {self._settings.minimum_label_votes} votes, so the tally needs the "
                 f"operator's permission for round {round_number} and peer "

@@ -63,7 +63,7 @@ class Client:
                 self._poll_vote(process, request, now)
             if process.peer.last_final_round < request.round_number:
                 continue
-            if (labels := process.peer.read_labels(request.round_number, now)) is not None:
+            if (labels := process.peer.requests.read_labels(request.round_number, now)) is not None:
                 request.labels = labels.vector
                 request.labels_time = process.charge_cpu(HTTP_REQUEST_SECONDS)
                 request.labels_step = self._record_step(process, "labels", process.cause)
@@ -73,7 +73,7 @@ class Client:
             self._scheduler.call_later(POLL_INTERVAL_SECONDS, self._repeat_poll)
 
     def _poll_vote(self, process: Process, request: ClientRound, now: float) -> None:
-        result = process.peer.submit_vote(request.round_number, request.vote, now)
+        result = process.peer.requests.submit_vote(request.round_number, request.vote, now)
         if result.state in _FINAL_VOTE_STATES:
             request.is_submitting = False
             if result.state is VoteState.ACKNOWLEDGED:

@@ -132,7 +132,7 @@ class _Fleet:
 
         processes = (node.process for node in self._nodes if node.process is not None)
         reader = next(p.peer for p in processes if p.peer.last_final_round >= round_number)
-        record = reader.get_record(round_number)
+        record = reader.requests.get_record(round_number)
         assert record is not None
         check_round(clients, record.participants, record.attempt)
         present = sorted(clients.keys() - injector.lost)
@@ -220,7 +220,11 @@ class _Fleet:
                 return
             if self._scheduler.now >= deadline:
                 late = late or pending[0]
-                reason = late.process.peer.get_status().progress.reason if late.process else "down"
+                reason = (
+                    late.process.peer.requests.get_status().progress.reason
+                    if late.process
+                    else "down"
+                )
                 raise ViolationError(
                     "liveness",
                     f"{description} has not ended after {timeout:g} simulated seconds;"

@@ -29,7 +29,7 @@ class Milestones:
             if type(message) is CellClosed:
                 if (message.height, process.index) not in self._closing_peers:
                     self._closing_peers.add((message.height, process.index))
-                    key = message.height, process.peer.get_status().cell
+                    key = message.height, process.peer.requests.get_status().cell
                     self._close_times.setdefault(key, self._scheduler.now)
             elif type(message) is RelayRequest and type(message.request) is Accept:
                 self._proposal_times.setdefault(message.height, self._scheduler.now)

@@ -1,0 +1,180 @@
+"""What a peer's own client can ask of it: votes, status, records, labels and tallies.
+
+Requests are idempotent polls. The driver collects the effects after each, and repeats one when
+`Effects.has_progress` is set, and well within `Timing.demand_lease_seconds`, which renews the
+demand for what the peer is fetching for it.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.authorization import Authorizer
+from tallynet.protocol.chain.conflicts import ChainConflicts
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.round_records import (
+    build_current_record,
+    build_final_record,
+    find_opened_time,
+)
+from tallynet.protocol.diagnosis import diagnose_round
+from tallynet.protocol.environment.clock import PeerClock
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Identity
+from tallynet.protocol.genesis import Removal
+from tallynet.protocol.interface import (
+    Cause,
+    Key,
+    RoundRecord,
+    Status,
+    Table,
+    VoteResult,
+    VoteState,
+)
+from tallynet.protocol.messages.monitoring import AttendanceReply
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
+from tallynet.protocol.roles.maintenance.repair import Repair
+from tallynet.protocol.roles.voter.final_vote import check_final_vote
+from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.tally.histogram import Tally
+from tallynet.tally.labels import Labels
+
+
+@dataclass(frozen=True)
+class ClientRequests:
+    """It has no state of its own. `Peer` creates it, and owns its components."""
+
+    _identity: Identity
+    _clock: PeerClock
+    _disk: Disk
+    _history: History
+    _detector: FailureDetector
+    _conflicts: ChainConflicts
+    _labels: LabelStore
+    _height_states: HeightStates
+    _authorizer: Authorizer
+    _membership: MembershipAgent
+    _repair: Repair
+    _heartbeats: Heartbeats
+    _get_attempt: Callable[[], Attempt | None]
+    _is_ready: Callable[[], bool]
+    _is_write_stalled: Callable[[], bool]
+
+    @property
+    def opened_time(self) -> float | None:
+        """The Unix time at which the open round began."""
+        return find_opened_time(self._history, self._history.epoch.round_number)
+
+    def get_status(self) -> Status:
+        epoch, attempt = self._history.epoch, self._get_attempt()
+        cell, voter = (attempt.cell, attempt.voter) if attempt else (None, None)
+        leaders = cell.iterate_leaders(epoch.height) if cell else ()
+        cause, progress = self._diagnose_round()
+        return Status(
+            peer=self._identity.index,
+            state="ready" if self._is_ready() else "catching_up",
+            last_final_round=self._history.last_final_round,
+            first_missing_round=self._find_missing_round(),
+            attempt=epoch.attempt,
+            height=epoch.height,
+            registered_count=len(epoch.registry.members),
+            proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
+            cell=cell.index if cell else None,
+            cell_leader=self._detector.find_unsuspected(leaders),
+            progress=progress,
+            cause=cause,
+            conflicting_peers=list(self._conflicts.peers),
+            vote="none" if voter is None else voter.state,
+            pending_removals=self._membership.describe_removals(),
+        )
+
+    def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
+        self._clock.advance_time(now)
+        if (attempt := self._get_attempt()) is None or not self._is_ready():
+            return VoteResult(VoteState.CATCHING_UP)
+        if round_number == self._history.epoch.round_number:
+            return attempt.voter.submit_vote(vote)
+        if 1 <= round_number <= self._history.last_final_round:
+            decision, final = self._history.get_final(round_number)
+            index, height_states = self._identity.index, self._height_states
+            return check_final_vote(index, vote, decision, final, self._disk, height_states)
+        return VoteResult(VoteState.ROUND_NOT_OPEN)
+
+    def get_record(self, round_number: int) -> RoundRecord | None:
+        attempt = self._get_attempt()
+        if 1 <= round_number <= self._history.last_final_round:
+            return build_final_record(self._history, self._identity.settings, round_number)
+        if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
+            return None
+        is_sealed = attempt.round_status is not None and attempt.round_status.is_sealed
+        return build_current_record(self._history, is_sealed, self._diagnose_round()[1])
+
+    def fetch_attendance(self, now: float) -> AttendanceReply | None:
+        """Return the proposer's view of the open attempt, or None while it is being fetched."""
+        self._clock.advance_time(now)
+        attempt = self._get_attempt()
+        return None if attempt is None else attempt.attendance.fetch_attendance()
+
+    def read_labels(self, round_number: int, now: float) -> Labels | None:
+        """Return the labels of a final round, or None while they are being fetched."""
+        assert 1 <= round_number <= self._history.last_final_round
+        self._clock.advance_time(now)
+        return self._labels.fetch_labels(round_number)
+
+    def is_retained(self, round_number: int) -> bool:
+        return round_number >= self._history.first_retained_round
+
+    def is_tally_permitted(self, round_number: int, permission: TallyPermission | None) -> bool:
+        """Return whether the other peers will serve this one the parts of that tally."""
+        is_own = permission is None or permission.reader == self._identity.index
+        return self._authorizer.is_tally_permitted(round_number, permission if is_own else None)
+
+    def read_tally(
+        self,
+        round_number: int,
+        start: int,
+        stop: int,
+        now: float,
+        permission: TallyPermission | None = None,
+    ) -> Tally | None:
+        """Return rows of a final, retained round, or None while they are being computed."""
+        self._clock.advance_time(now)
+        decision, final = self._history.get_final(round_number)
+        height_state = self._height_states.get_state(decision.height)
+        if height_state is None:
+            return None
+        return height_state.runner.read_rows(start, stop, final.tally_digest, permission)
+
+    def read_decision(self, height: int) -> bytes | None:
+        return self._disk.read_row(Key(Table.DECISION, height))
+
+    def submit_removals(self, removals: list[Removal], now: float) -> None:
+        """The caller has verified their signatures with `Peer.keyring`."""
+        self._clock.advance_time(now)
+        self._membership.submit_removals(removals)
+
+    def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
+        self._clock.advance_time(now)
+        self._membership.submit_key_orders(orders)
+
+    def _find_missing_round(self) -> int | None:
+        round_number = self._repair.find_missing_round()
+        return round_number or (None if self._is_ready() else self._history.last_final_round + 1)
+
+    def _diagnose_round(self) -> tuple[Cause, Progress]:
+        quorum = self._history.epoch.registry.compute_quorum(self._identity.settings)
+        return diagnose_round(
+            self._get_attempt(),
+            self._heartbeats,
+            quorum,
+            self._is_write_stalled(),
+            self._conflicts.is_diverged,
+            is_registered=self._identity.index in self._history.epoch.registry.members,
+        )
