@@ -66,4 +66,4 @@ def test_round_does_not_wait_for_a_stopped_outbound_only_voter():
     start_time = simulation.scheduler.now
     run_round(simulation, range(19))
 
-    assert simulation.scheduler.now - start_time < FIXED_RATES.call_timeout_seconds
+    assert simulation.scheduler.now - start_time < FIXED_RATES.dial_timeout_seconds

@@ -191,7 +191,7 @@ class Sender:
 
 
 RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
-    # Signs of life, results, and the operator's orders.
+    # Liveness, results, and the operator's orders.
     links.Ping: Sender.is_registered_if_measuring,
     links.Pong: Sender.is_server_if_measured,
     monitoring.Heartbeat: Sender.is_enrolled,

@@ -340,7 +340,7 @@ class Peer:
         first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
         for round_number in range(first_retained_round, history.first_retained_round):
-            archive_closed_sets(self._disk, history.list_heights(round_number)[-1])
+            archive_closed_sets(self._disk, history.get_last_height(round_number))
         self._freshness.handle_decisions(decisions)
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)

@@ -57,7 +57,7 @@ class ChainConflicts:
         return not has_quorum or 2 * len(holders & peers) > len(holders)
 
     def check_message(self, sender: int, message: Message) -> bool:
-        """Return whether to handle `message`. If not, it is no sign of life either."""
+        """Return whether to handle `message`. If not, the failure detector ignores it too."""
         height = message.height
         if not 0 < height <= self._history.height:
             # A higher `Pong` answers a message of this peer whose tag the sender has accepted.
@@ -78,7 +78,7 @@ class ChainConflicts:
         if (peers := self.peers) and self._clock.check_deadline(self._ping_time):
             self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
             self._clock.schedule_check(self._ping_time)
-            # An outbound-only peer cannot be asked, so its conflict lasts only while it calls.
+            # An outbound-only peer cannot be dialled, so its conflict lasts only while it sends.
             is_inbound = self._history.epoch.layout.placement.is_inbound
             silent = (
                 peer for peer in peers if not (is_inbound[peer] or peer in self._recent_peers)

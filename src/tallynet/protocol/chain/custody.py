@@ -21,7 +21,7 @@ class Custody:
     def is_final(self) -> bool:
         history, epoch = self._history, self._epoch
         is_round_final = epoch.round_number <= history.last_final_round
-        return is_round_final and epoch.height == history.list_heights(epoch.round_number)[-1]
+        return is_round_final and epoch.height == history.get_last_height(epoch.round_number)
 
     def is_custodian(self, peer: int, voter: int) -> bool:
         """Return whether `peer` may have the fragments of `voter`, and so its whole vote."""

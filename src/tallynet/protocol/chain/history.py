@@ -35,6 +35,11 @@ class Epoch:
     placement_height: int  # the first height with this layout's placement
 
     @property
+    def aborted_heights(self) -> range:
+        """The heights of the round's earlier attempts. The range starts at its first attempt."""
+        return range(self.height - self.attempt + 1, self.height)
+
+    @property
     def position(self) -> Position:
         return Position(self.height, self.previous_hash, self.round_number, self.attempt)
 
@@ -63,10 +68,14 @@ class History:
     def first_retained_round(self) -> int:
         return max(1, self.last_final_round - self._genesis.settings.retained_round_count + 1)
 
+    def get_last_height(self, round_number: int) -> int:
+        """Return the height of the round's last attempt so far. The bootstrap is round 0."""
+        return BOOTSTRAP_HEIGHT + round_number + bisect.bisect(self._aborted_rounds, round_number)
+
     def list_heights(self, round_number: int) -> range:
         """Return the heights of the attempts of a round that is final or current."""
-        last_height = self._compute_last_height(round_number)
-        return range(self._compute_last_height(round_number - 1) + 1, last_height + 1)
+        last_height = self.get_last_height(round_number)
+        return range(self.get_last_height(round_number - 1) + 1, last_height + 1)
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -78,7 +87,7 @@ class History:
         return decision
 
     def get_final(self, round_number: int) -> tuple[Decision, Final]:
-        decision = self.get_decision(self._compute_last_height(round_number))
+        decision = self.get_decision(self.get_last_height(round_number))
         assert isinstance(decision.outcome, Final)
         return decision, decision.outcome
 
@@ -102,6 +111,9 @@ class History:
             disk.truncate_table(table, self.list_heights(first_round).start)
         # The logs of aborted attempts are kept to tell which of two vectors to carry over.
         disk.truncate_table(Table.ACCEPTOR, self.list_heights(self.epoch.round_number).start)
+
+    def load_epoch(self, height: int) -> Epoch:
+        return self.epoch if height == self.height else self.build_epoch(height)
 
     def build_epoch(self, height: int) -> Epoch:
         settings, registry = self._genesis.settings, self._build_registry(height)
@@ -127,10 +139,6 @@ class History:
             return 0  # the handshake has compared the genesis
         source = self.epoch if height == self.height else self.get_decision(height)
         return int.from_bytes(source.previous_hash[:CHAIN_TAG_BYTES])
-
-    def _compute_last_height(self, round_number: int) -> int:
-        """Return the height of the round's last attempt so far. The bootstrap is round 0."""
-        return BOOTSTRAP_HEIGHT + round_number + bisect.bisect(self._aborted_rounds, round_number)
 
     def _index_decision(self, decision: Decision) -> None:
         if isinstance(decision.outcome, Final):

@@ -179,8 +179,8 @@ class Timing:
         return self.demand_lease_seconds
 
     @property
-    def call_timeout_seconds(self) -> float:
-        """An outbound-only voter calls a leader that has started or restarted within this time."""
+    def dial_timeout_seconds(self) -> float:
+        """An outbound-only voter dials a leader that has started or restarted within this time."""
         return self.ping_timeout_seconds + self.ping_interval_seconds
 
     @property

@@ -10,6 +10,7 @@ from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.progress import Progress
 
+FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
 FragmentHolders = dict[Natural, PeerIndex]  # the holder for each fragment index
 
 

@@ -93,7 +93,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     proposer = placement.ranked[
         (placement.worker_count - 1 - get_proposer_offset(height)) % placement.worker_count
     ]
-    busy_peers = (next(cell.iterate_leaders(height)), proposer)
+    busy_peers = (cell.get_first_leader(height), proposer)
     holders = [peer for peer in cell.holders[::-1] if peer not in busy_peers] or [*cell.holders]
     # (seconds per unit of vote size if it takes one more vote, position, votes including its own)
     counts = [1 + is_relay[cell.holders.index(holder)] for holder in holders]

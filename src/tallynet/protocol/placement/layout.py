@@ -27,6 +27,7 @@ from tallynet.protocol.placement.placement import (
     mix_integers,
 )
 from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.records.serialization import RemoteProtocolError
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
 PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
@@ -65,6 +66,13 @@ class Cell:
         """The number of distinct durable fragments at which a vote is admitted: 88 of 96."""
         return count_required_fragments(len(self.holders))
 
+    def check_fragment_index(self, fragment_index: int) -> None:
+        """Raise `RemoteProtocolError` unless the votes of this cell have such a fragment."""
+        if fragment_index >= len(self.holders):
+            raise RemoteProtocolError(
+                f"fragment_index is {fragment_index}; expected 0 to {len(self.holders) - 1}"
+            )
+
     def iterate_holders(self, offset: int) -> Iterator[int]:
         """Yield every holder, alternating at first between high-bandwidth ones and the others."""
         return self._alternate_holders(
@@ -85,6 +93,9 @@ class Cell:
         yield from itertools.islice(high_bandwidth, 1)
         yield from self._alternate_holders(high_bandwidth, 0)
         yield from self.other_voters
+
+    def get_first_leader(self, height: int) -> int:
+        return next(self.iterate_leaders(height))
 
     def list_connected_leaders(self, height: int) -> list[int]:
         """Return the leader and its standby, to which every voter connects before it votes."""
@@ -271,6 +282,10 @@ class Layout:
         return [int(index) for index in np.flatnonzero((distances < depth).any(axis=1))]
 
     # The relay tree is a heap over `ranked`. Whoever broadcasts acts as `ROOT_NODE`.
+
+    def check_node(self, node: int) -> None:
+        if node >= len(self.ranked):
+            raise RemoteProtocolError(f"node is {node}; the tree has {len(self.ranked)}")
 
     def get_child_nodes(self, node: int) -> range:
         first_child = self._fanout * (node + 1)

@@ -28,8 +28,7 @@ class Subset:
     @classmethod
     def from_subtree(cls, layout: Layout, node: int) -> "Subset":
         """List the owners of `node` and of the nodes below it, level by level."""
-        if node >= len(layout.ranked):
-            raise RemoteProtocolError(f"node is {node}; the tree has {len(layout.ranked)}")
+        layout.check_node(node)
         levels, level = [], range(node, node + 1)
         while level:
             levels.append(layout.ranked[level.start : level.stop])

@@ -15,19 +15,15 @@ class RoleRequests:
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
-        self._is_first_reachable = False
+        self.is_first_reachable = False
         self._first_time = self._last_time = -math.inf  # of the current series of requests
-
-    @property
-    def is_first_reachable(self) -> bool:
-        return self._is_first_reachable
 
     def add_request(self, candidates: Iterable[int]) -> None:
         """Record a message whose sender suspects every candidate before this peer."""
         if not self._is_current():
             self._first_time = self._clock.now
         self._last_time = self._clock.now
-        if not self._is_first_reachable:
+        if not self.is_first_reachable:
             self._detector.ping_predecessors(candidates)
 
     def should_lead(self, candidates: Iterable[int]) -> bool:
@@ -35,8 +31,8 @@ class RoleRequests:
 
         In the second case it reaches a predecessor that they do not. Two leaders cost time only.
         """
-        self._is_first_reachable = self._detector.select_peer(candidates) == self._index
-        if self._is_first_reachable:
+        self.is_first_reachable = self._detector.select_peer(candidates) == self._index
+        if self.is_first_reachable:
             self._first_time = self._last_time  # these requests say nothing about a predecessor
             return True
         duration = self._last_time - self._first_time

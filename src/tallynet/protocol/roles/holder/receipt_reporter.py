@@ -10,15 +10,19 @@ from collections.abc import Container, Iterable
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.dispersal import Fragment, Receipt, ReceiptRequest, Receipts
+from tallynet.protocol.messages.dispersal import (
+    Fragment,
+    FragmentKey,
+    Receipt,
+    ReceiptRequest,
+    Receipts,
+)
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import VoteId, combine_vote_ids
+from tallynet.protocol.records.cell_log import combine_vote_ids
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 # One vote that TCP is retransmitting to this holder must not delay the receipts of the others.
 MAX_AWAITED_VOTE_COUNT = 1
-
-_FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
 
 
 class ReceiptReporter:
@@ -29,7 +33,7 @@ class ReceiptReporter:
         self._height = store.epoch.height
         self._awaited = set(cell.voters).difference(voter for voter, _ in store.fragments)
         self._absent = set(cell.voters - store.epoch.layout.reachable)
-        self._unreported: dict[_FragmentKey, None] = {}
+        self._unreported: dict[FragmentKey, None] = {}
 
     @property
     def awaited_count(self) -> int:
@@ -61,8 +65,8 @@ class ReceiptReporter:
             self._send_receipts(leader, list(self._unreported), is_compact=False)
         return is_due
 
-    def _send_receipts(self, leader: int, keys: Iterable[_FragmentKey], is_compact: bool) -> None:
-        groups: dict[object, list[_FragmentKey]] = defaultdict(list)
+    def _send_receipts(self, leader: int, keys: Iterable[FragmentKey], is_compact: bool) -> None:
+        groups: dict[object, list[FragmentKey]] = defaultdict(list)
         for key in keys:
             self._unreported.pop(key, None)
             groups[key[2] if is_compact else key].append(key)

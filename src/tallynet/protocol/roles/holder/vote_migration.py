@@ -38,7 +38,7 @@ class VoteMigration:
         self._retries = detector.create_retries()
         self._has_old_votes = any(
             read_acceptor_state(disk, height, CELL_LOG).log.entries
-            for height in range(epoch.height - epoch.attempt + 1, epoch.height)
+            for height in epoch.aborted_heights
         )
 
     def request_leader(self) -> None:
@@ -72,8 +72,8 @@ class VoteMigration:
 
     def _search_vote(self, voter: int) -> bool:
         """Look through the aborted attempts, newest first. Return whether the search has ended."""
-        height, reconstructions = self._epoch.height, []
-        for aborted_height in range(height - 1, height - self._epoch.attempt, -1):
+        reconstructions = []
+        for aborted_height in reversed(self._epoch.aborted_heights):
             height_state = self._height_states.get_state(aborted_height)
             assert height_state is not None  # it has the codec of the current round
             if voter not in height_state.epoch.registry.members:
@@ -91,5 +91,5 @@ class VoteMigration:
             if not rebuild.has_failed:
                 return False
         for reconstruction in reconstructions:  # a later request starts over
-            reconstruction.forget_search(voter)
+            reconstruction.discard_search(voter)
         return True

@@ -46,11 +46,12 @@ from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
+from tallynet.protocol.services.routing.blocked_proposers import (
+    MAX_BACKUP_PROPOSER_COUNT,
+    BlockedProposers,
+)
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
-
-# If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
-MAX_BACKUP_PROPOSER_COUNT = 2
 
 
 class CellLeader:
@@ -86,7 +87,7 @@ class CellLeader:
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
         self._uplinks: Uplinks = {}
-        self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
+        self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
         self._is_leading = False
         self._stage = ClosingStage.OPEN
@@ -152,8 +153,7 @@ class CellLeader:
         self._tracker.withdraw_announcements(sender, request.is_own)
 
     def handle_blocked_proposer(self, proposer: int) -> None:
-        expiry = self._clock.now + self._timing.max_request_gap_seconds
-        self._blocked_proposers[proposer] = expiry
+        self._blocked_proposers.add_proposer(proposer)
 
     def handle_close_request(self, sender: int, request: CloseRequest) -> None:
         if request.stage > self._stage:
@@ -358,8 +358,6 @@ class CellLeader:
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
         """Return the proposers that find no quorum, oldest first, if this cell sees one."""
-        voter_count = len(self._cell.voters)
-        expiries = self._blocked_proposers.items()
-        self._blocked_proposers = {peer: time for peer, time in expiries if self._clock.now < time}
+        voter_count, proposers = len(self._cell.voters), self._blocked_proposers.list_proposers()
         quorum = compute_share(voter_count, self._settings.quorum_percent)
-        return list(self._blocked_proposers) if voter_count - len(unreachable) >= quorum else []
+        return proposers if voter_count - len(unreachable) >= quorum else []

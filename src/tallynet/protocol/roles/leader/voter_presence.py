@@ -29,9 +29,9 @@ class VoterPresence:
         self._epoch = epoch
         self._cell = cell
         self._start_time = self._clock.now
-        self._call_deadline = math.inf  # by which every running outbound-only voter has called
+        self._dial_deadline = math.inf  # by which every running outbound-only voter has dialled
         if environment.identity.index in cell.list_connected_leaders(epoch.height):
-            self._call_deadline = self._clock.now + self._timing.call_timeout_seconds
+            self._dial_deadline = self._clock.now + self._timing.dial_timeout_seconds
         self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
         self._unlisted = cell.voters - epoch.layout.reachable  # by the last decision
         self._shared = self._unlisted
@@ -60,7 +60,7 @@ class VoterPresence:
             self._send_view(holder, absent, self._unlisted)
         if (lost := absent & cell.rule.members) or self._views:
             delegates = get_delegates(epoch.layout, cell, epoch.height)
-            leader = next(cell.iterate_leaders(epoch.height))
+            leader = cell.get_first_leader(epoch.height)
             for voter in cell.voters - cell.rule.members - admitted - absent:
                 peers = [peer for peer in (leader, delegates.get(voter, voter)) if peer in lost]
                 self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
@@ -87,8 +87,8 @@ class VoterPresence:
             return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted
-        # Failing to reach an outbound-only voter proves nothing before it has called this process.
-        if self._clock.now < self._call_deadline and not all(
+        # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
+        if self._clock.now < self._dial_deadline and not all(
             members[voter].accepts_inbound or detector.was_heard(voter) for voter in missing
         ):
             return True

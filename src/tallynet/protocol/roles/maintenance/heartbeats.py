@@ -125,7 +125,7 @@ class Heartbeats:
         if previous is None:
             own.send_time = now + self._random.uniform(0, self._timing.heartbeat_interval_seconds)
         else:
-            own.send_time, own.reply_deadline = previous.send_time, math.inf
+            own.send_time = previous.send_time
         # A new parent cannot dial an outbound-only peer. The others spare the labels a handshake.
         has_new_server = previous is None or previous.server != own.server
         if has_new_server and not self._identity.certificate.accepts_inbound:

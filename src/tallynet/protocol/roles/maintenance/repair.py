@@ -17,7 +17,7 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
-from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.messages.dispersal import FragmentKey
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
@@ -32,8 +32,6 @@ MAX_TRANSFER_FRAGMENT_COUNT = 16
 EXAMINATION_SECONDS = 0.002
 EXAMINATION_SECONDS_PER_PEER = 1e-6
 
-_FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
-
 
 @dataclass
 class _Job:
@@ -42,7 +40,7 @@ class _Job:
     height: int
     assignments: list[Assignment]
     recovery: LogRecovery | None  # for an attempt of the open round, which may have no closed set
-    requested: list[_FragmentKey] = field(default_factory=list)  # in the current transfer
+    requested: list[FragmentKey] = field(default_factory=list)  # in the current transfer
     is_syncing: bool = False
 
 
@@ -136,7 +134,7 @@ class Repair:
 
     def _start_job(self, height: int) -> _Job:
         history = self._history
-        epoch = history.epoch if height == history.height else history.build_epoch(height)
+        epoch = history.load_epoch(height)
         job = _Job(height, self._queue.list_assignments(epoch), recovery=None)
         if job.assignments and epoch.round_number > history.last_final_round:
             cell, status = job.assignments[0][0], self._get_log_status(height)
@@ -168,9 +166,9 @@ class Repair:
                 self._request_fragments(job, missing)
             budget.continue_transfer()
 
-    def _list_missing_fragments(self, job: _Job) -> list[_FragmentKey] | None:
+    def _list_missing_fragments(self, job: _Job) -> list[FragmentKey] | None:
         """Return None while the votes of an assignment are being fetched."""
-        missing: list[_FragmentKey] = []
+        missing: list[FragmentKey] = []
         for cell, fragment_index in job.assignments:
             store = self._height_states.get_store(job.height)
             if job.recovery is None:
@@ -183,7 +181,7 @@ class Repair:
             missing += [key for key in keys if store.get_fragment(*key) is None]
         return missing
 
-    def _request_fragments(self, job: _Job, missing: list[_FragmentKey]) -> None:
+    def _request_fragments(self, job: _Job, missing: list[FragmentKey]) -> None:
         if (height_state := self._height_states.get_state(job.height)) is None:
             return
         if not job.requested:

@@ -102,9 +102,11 @@ class RepairQueue:
         if is_open and self._is_fresh(epoch.height):
             return []
         if is_open:
-            return self._list_own(epoch)
+            return self._list_own_assignments(epoch)
         absent = self._find_absent_peers()
-        return self._list_needed(epoch, absent) + self._list_taken_over(epoch, absent)
+        return self._list_needed_assignments(epoch, absent) + self._list_repairer_assignments(
+            epoch, absent
+        )
 
     def check_timeouts(self) -> None:
         if not (self._absence_times or self._departed):
@@ -120,8 +122,8 @@ class RepairQueue:
         if not self._review_rounds:
             interval = max(interval, self._timing.heartbeat_interval_seconds)
         elif (number := self._review_rounds.pop()) in self._retained_rounds:
-            height = history.list_heights(number)[-1]
-            if self._list_taken_over(history.build_epoch(height), absent):
+            height = history.get_last_height(number)
+            if self._list_repairer_assignments(history.build_epoch(height), absent):
                 self.rounds.setdefault(height, number)
         self._review_time = self._clock.now + interval
         self._clock.schedule_check(self._review_time)
@@ -135,7 +137,7 @@ class RepairQueue:
 
     def _add_rounds(self, rounds: range, skipped_height: int | None = None) -> None:
         for number in reversed(rounds):
-            if (height := self._history.list_heights(number)[-1]) != skipped_height:
+            if (height := self._history.get_last_height(number)) != skipped_height:
                 self.rounds.setdefault(height, number)
 
     def _is_fresh(self, height: int) -> bool:
@@ -146,7 +148,7 @@ class RepairQueue:
 
         But if it lacks many, there was an outage, and other holders have two fragments of those.
         """
-        for cell, index in self._list_own(store.epoch):
+        for cell, index in self._list_own_assignments(store.epoch):
             if (closed_set := store.get_closed_set(cell.index)) is None:
                 return False
             missing_count = sum(store.get_fragment(*v, index) is None for v in closed_set.items())
@@ -155,7 +157,7 @@ class RepairQueue:
                 return False
         return True
 
-    def _list_needed(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
+    def _list_needed_assignments(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
         """Omit a cell in which this peer was one of a few unreachable holders.
 
         Its votes have the fragments that their admission required, and each further one can cost
@@ -164,7 +166,7 @@ class RepairQueue:
         reachable = self._history.get_decision(epoch.height).reachable - absent
         return [
             (cell, index)
-            for cell, index in self._list_own(epoch)
+            for cell, index in self._list_own_assignments(epoch)
             if self._index in reachable
             or len(cell.rule.members & reachable) < cell.required_fragment_count
         ]
@@ -174,13 +176,13 @@ class RepairQueue:
         absent = (peer for peer, time in self._absence_times.items() if time <= limit)
         return PeerSet.from_indices(absent) | self._departed
 
-    def _list_own(self, epoch: Epoch) -> list[Assignment]:
+    def _list_own_assignments(self, epoch: Epoch) -> list[Assignment]:
         cell = epoch.layout.get_cell(self._index)
         if cell is None or self._index not in cell.rule.members:
             return []
         return [(cell, cell.holders.index(self._index))]
 
-    def _list_taken_over(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
+    def _list_repairer_assignments(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
         if not absent:
             return []
         current, old = self._history.epoch.layout, epoch.layout

@@ -108,8 +108,7 @@ class Voter:
 
     def _classify_other_vector(self) -> VoteState:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
-        first_height = self._epoch.height - self._epoch.attempt + 1
-        status = self._freshness.get_acceptor_status(first_height)
+        status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
         if status is AcceptorStatus.WIPED:
             return VoteState.PENDING
         if status is AcceptorStatus.RESTARTED and self.admitted_id is None:
@@ -159,7 +158,7 @@ class Voter:
         self._clock.schedule_tick()
         vote_id = get_vote_id(self._saved.digest)
         # The detector ignores a report about a leader that it has just heard, so that is probed.
-        is_replaced = next(self._cell.iterate_leaders(height)) in self._absent
+        is_replaced = self._cell.get_first_leader(height) in self._absent
         wait_start = self._view_time if is_replaced and not self._is_answered else None
         leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
         if leader is not None and self._retries.should_transmit(

@@ -190,7 +190,7 @@ class PendingChanges:
 def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
     """Labels cannot be recomputed, so a peer that has them all stays until most servers do.
 
-    Outbound-only peers do not count: a new peer cannot call them.
+    Outbound-only peers do not count: a new peer cannot dial them.
     """
     with_labels = fleet.responders.members - fleet.lacking_labels
     servers = _select_inbound(registry, fleet.reachable)

@@ -16,14 +16,16 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
+from tallynet.protocol.services.routing.blocked_proposers import (
+    MAX_BACKUP_PROPOSER_COUNT,
+    BlockedProposers,
+)
 from tallynet.protocol.services.routing.router import Router
 
 # New requests are collected for this share of the time that the oldest one has waited, so a fleet
 # that takes minutes to start sends few of them.
 BATCH_DELAY_PERCENT = 25
 MIN_BATCH_DELAY_SECONDS = 0.05
-# If the fleet has no quorum, every proposer is blocked, and each one that is asked polls all peers.
-MAX_PROPOSER_COUNT = 3
 
 
 @dataclass
@@ -42,12 +44,11 @@ class FreshnessForwarder:
         self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._timing = environment.identity.timing
         self._detector = detector
         self._random = random
         self._history = history
         self._levels: dict[int, _Level] = {}
-        self._blocked_proposers: dict[int, float] = {}  # until when each is taken as blocked
+        self._blocked_proposers = BlockedProposers(environment)
 
     def handle_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level not in self._levels:
@@ -70,8 +71,7 @@ class FreshnessForwarder:
                     del self._levels[index]
 
     def handle_blocked_proposer(self, proposer: int) -> None:
-        expiry = self._clock.now + self._timing.max_request_gap_seconds
-        self._blocked_proposers[proposer] = expiry
+        self._blocked_proposers.add_proposer(proposer)
 
     def check_timeouts(self, router: Router, cell_index: int) -> None:
         for index, level in list(self._levels.items()):
@@ -87,14 +87,14 @@ class FreshnessForwarder:
     def _select_recipients(self, router: Router, level_index: int, cell_index: int) -> list[int]:
         """Return the first reachable candidate and, past each blocked proposer, the next one."""
         recipients: list[int] = []
-        while len(recipients) < MAX_PROPOSER_COUNT:
+        blocked = self._blocked_proposers.list_proposers()
+        while len(recipients) <= MAX_BACKUP_PROPOSER_COUNT:
             candidates = router.iterate_candidates(level_index, cell_index)
             recipient = self._detector.select_peer(p for p in candidates if p not in recipients)
             if recipient is None:
                 break
             recipients.append(recipient)
-            expiry = self._blocked_proposers.get(recipient, self._clock.now)
-            if level_index < router.top_level or expiry <= self._clock.now:
+            if level_index < router.top_level or recipient not in blocked:
                 break
         return recipients
 

@@ -20,7 +20,6 @@ from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
-from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.services.routing.chunked_request import ChunkedRequest, compute_chunk_wait
 
@@ -143,8 +142,7 @@ class Relay:
 
     def handle_request(self, sender: int, message: RelayRequest) -> None:
         node, request = message.node, message.request
-        if node >= len(self._layout.ranked):
-            raise RemoteProtocolError(f"node is {node}; the tree has {len(self._layout.ranked)}")
+        self._layout.check_node(node)
 
         def send_reply(reply: RelayReply) -> None:
             subtree = Subset.from_subtree(self._layout, node)

@@ -66,7 +66,7 @@ class HeightStates:
         self._expiries[height] = self._clock.now + self._timing.demand_lease_seconds
         if height not in self._stores:
             self._unload_finished_heights()
-            epoch = history.epoch if height == history.height else history.build_epoch(height)
+            epoch = history.load_epoch(height)
             self._stores[height] = VoteStore(
                 self._environment, self._detector, self._disk, self._random, history, epoch
             )

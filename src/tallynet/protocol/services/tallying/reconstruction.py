@@ -36,7 +36,6 @@ from tallynet.protocol.placement.delegation import (
 from tallynet.protocol.placement.layout import Cell, rotate_items
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_share
-from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
@@ -146,15 +145,11 @@ class FragmentReconstruction:
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
         return rebuild
 
-    def forget_search(self, voter: int) -> None:
+    def discard_search(self, voter: int) -> None:
         del self._rebuilds[voter, None]
 
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
-        holder_count = len(self._store.get_voter_cell(request.voter).holders)
-        if request.fragment_index >= holder_count:
-            raise RemoteProtocolError(
-                f"fragment_index is {request.fragment_index}; expected 0 to {holder_count - 1}"
-            )
+        self._store.get_voter_cell(request.voter).check_fragment_index(request.fragment_index)
         self._detector.adopt_suspicions(request.unreachable)
         rebuild = self.rebuild_vote(request.voter, request.vote_id)
         rebuild.requests[sender, request.fragment_index] = None

@@ -111,10 +111,7 @@ class VoteStore:
         for voter, _, fragment_index, _ in fragments:
             if cell is None or voter not in cell.voters:
                 cell = self.get_voter_cell(voter)
-            if fragment_index >= len(cell.holders):
-                raise RemoteProtocolError(
-                    f"fragment_index is {fragment_index}; expected 0 to {len(cell.holders) - 1}"
-                )
+            cell.check_fragment_index(fragment_index)
         for fragment in fragments:
             data_by_index = self.fragments.setdefault(fragment[:2], {})
             if fragment.fragment_index not in data_by_index:
