@@ -156,7 +156,7 @@ class Client:
         return cls(format_api_url(config.api_port), config.api_token, response_timeout)
 
     def get_status(self) -> PeerStatus:
-        return self._get("/v1/status", msgspec.json.Decoder(PeerStatus).decode)
+        return self._fetch_result("/v1/status", msgspec.json.Decoder(PeerStatus).decode)
 
     def submit_vote(
         self,
@@ -189,16 +189,20 @@ class Client:
     def get_record(self, round_number: int, timeout: float = 0.0) -> RoundRecord:
         """Return the round's record once it is final, or its current state after `timeout`."""
         decode = msgspec.json.Decoder(RoundRecord).decode
-        return self._get(f"/v1/rounds/{round_number}", decode, timeout=timeout)
+        return self._fetch_result(f"/v1/rounds/{round_number}", decode, timeout=timeout)
 
     def get_labels(self, round_number: int, timeout: float = 0.0) -> Vector:
         """Return the final label of each probe; -1 if its best class has too few votes."""
-        return self._get(f"/v1/rounds/{round_number}/labels", _parse_labels, timeout=timeout)
+        return self._fetch_result(
+            f"/v1/rounds/{round_number}/labels", _parse_labels, timeout=timeout
+        )
 
     def get_count_exponents(self, round_number: int, timeout: float = 0.0) -> CountExponents:
         """Return floor(log2(votes / minimum_label_votes)) of each label; -1 where there is none."""
         path = f"/v1/rounds/{round_number}/count-exponents"
-        return self._get(path, lambda data: np.frombuffer(data, np.int8).copy(), timeout=timeout)
+        return self._fetch_result(
+            path, lambda data: np.frombuffer(data, np.int8).copy(), timeout=timeout
+        )
 
     def get_tally(
         self,
@@ -226,17 +230,17 @@ class Client:
     ) -> bytes:
         """Return the counts of `get_tally` as a file that `scipy.sparse.load_npz` reads."""
         path = f"/v1/rounds/{round_number}/tally"
-        return self._get(
+        return self._fetch_result(
             path, bytes, start=start, stop=stop, timeout=timeout, permission=permission
         )
 
     def get_genesis(self) -> Genesis:
         """Return the network's settings and first members. Its digest identifies the network."""
-        return self._get("/v1/genesis", Genesis.decode_record)
+        return self._fetch_result("/v1/genesis", Genesis.decode_record)
 
     def get_decision(self, height: int) -> bytes:
         """Return the encoded decision; its SHA-256 is the next decision's `previous_hash`."""
-        return self._get(f"/v1/decisions/{height}", bytes)
+        return self._fetch_result(f"/v1/decisions/{height}", bytes)
 
     def submit_removals(self, removals: Sequence[Removal]) -> None:
         """Submit removals that the operator has signed. A later decision applies them."""
@@ -250,17 +254,19 @@ class Client:
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""
-        return self._get("/v1/members", msgspec.json.Decoder(MemberList).decode)
+        return self._fetch_result("/v1/members", msgspec.json.Decoder(MemberList).decode)
 
     def get_attendance(self, timeout: float = 5.0) -> Attendance:
         """Return which peers have not voted in the open round, and which are unreachable."""
-        return self._get("/v1/attendance", msgspec.json.Decoder(Attendance).decode, timeout=timeout)
+        return self._fetch_result(
+            "/v1/attendance", msgspec.json.Decoder(Attendance).decode, timeout=timeout
+        )
 
     def get_metrics(self) -> str:
         """Return the peer's metrics in the Prometheus text format."""
-        return self._get("/metrics", bytes.decode)
+        return self._fetch_result("/metrics", bytes.decode)
 
-    def _get(self, path: str, parse: Callable[[bytes], _Result], **query: Any) -> _Result:
+    def _fetch_result(self, path: str, parse: Callable[[bytes], _Result], **query: Any) -> _Result:
         return self._parse_response(self._send_request("GET", path, query)[1], parse)
 
     def _send_request(

@@ -24,9 +24,9 @@ from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
 from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
+from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
 from tallynet.runtime.documents import encode_document
-from tallynet.wording import format_count
 
 DEFAULTS = Settings()
 MAX_LISTED_NAME_COUNT = 20

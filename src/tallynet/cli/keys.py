@@ -1,6 +1,5 @@
 """`tallynet keys`."""
 
-import time
 from pathlib import Path
 
 import click
@@ -12,7 +11,7 @@ from tallynet.cli.options import (
     OUTPUT_FILE,
     SECONDS,
 )
-from tallynet.cli.signing import POLL_SECONDS, check_output_path, peer_option
+from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
 from tallynet.client import Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.key_orders import format_key_id
@@ -99,15 +98,14 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
     """Submit signed ORDERS through the running peer of PEER_DIRECTORY, and wait for a decision."""
     if not (orders := read_document(orders_path, tuple[KeyOrder, ...])):
         raise OperatorError(f"{orders_path} has no key order")
-    client, deadline = Client.from_peer_directory(peer_directory), time.monotonic() + timeout
+    client, sequence = Client.from_peer_directory(peer_directory), orders[-1].sequence
     client.submit_key_orders(orders)
-    while (status := client.get_status()).key_sequence < orders[-1].sequence:
-        if time.monotonic() >= deadline:
-            raise OperatorError(
-                f"no decision has applied the orders after {timeout:g} s: "
-                f"{status.progress.reason}. The peer repeats them until it stops"
-            )
-        time.sleep(POLL_SECONDS)
+    status = wait_for_status(client, lambda status: status.key_sequence >= sequence, timeout)
+    if status.key_sequence < sequence:
+        raise OperatorError(
+            f"no decision has applied the orders after {timeout:g} s: "
+            f"{status.progress.reason}. The peer repeats them until it stops"
+        )
     client.submit_key_orders(orders)  # fails if another order has overtaken these
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
 

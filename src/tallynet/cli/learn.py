@@ -1,7 +1,6 @@
 """`tallynet learn`: next-word models on text files."""
 
 import contextlib
-import importlib.util
 import itertools
 import logging
 import os
@@ -12,6 +11,7 @@ from pathlib import Path
 import click
 import numpy as np
 
+from tallynet.cli.learn_models import create_format_1_model, create_keyboard, import_torch
 from tallynet.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
@@ -24,15 +24,12 @@ from tallynet.client import Client
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT
 from tallynet.learning.checkpoint import restore_checkpoint, save_checkpoint
-from tallynet.learning.count_model import CountModel
 from tallynet.learning.keyboard import task as keyboard_task
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
-from tallynet.learning.keyboard.neural import NeuralKeyboard, create_embedding_bridge
+from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT, normalize_text
 from tallynet.learning.learner import State
-from tallynet.learning.neural_model import PRIVATE_EPOCH_COUNT, NeuralModel
-from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
 from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
@@ -137,7 +134,7 @@ def build_task(
         raise click.UsageError("--bridge-stripes and --bridge-budget need --bridge-period.")
     _check_new_file(output_path)
     if has_network:
-        _import_torch("--pretrain")
+        import_torch("--pretrain", max_thread_count=4)
     task = keyboard_task.build_task(
         public_text,
         class_count=class_count,
@@ -208,12 +205,12 @@ def train_model(
     with lock_exclusively(peer_directory / CONFIG_NAME, message), _lock_checkpoint(checkpoint_path):
         task, model = read_text_task(task_path), None
         if isinstance(task, Task):
-            model = _create_format_1_model(
+            model = create_format_1_model(
                 model_name, task, text_path, checkpoint_path.exists(), votes_on_every_probe
             )
         elif votes_on_every_probe:
             raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
-        learner = model or _create_keyboard(model_name, task, text_path)
+        learner = model or create_keyboard(model_name, task, text_path)
         loop = TrainingLoop(learner, task, client, checkpoint_path, timeout_seconds=timeout)
         while loop.completed_round < last_round:
             click.echo(_format_outcome(loop.run_round(last_round), task.bridge is not None))
@@ -275,12 +272,12 @@ def predict_words(
     task, prefix = read_text_task(task_path), normalize_text(prefix)
     messages = read_lines([contexts_path]) if contexts_path else [" ".join(words)]
     if isinstance(task, Task):
-        model = _create_format_1_model(model_name, task, text_path, checkpoint_path is not None)
+        model = create_format_1_model(model_name, task, text_path, checkpoint_path is not None)
         if checkpoint_path is not None:
             restore_checkpoint(checkpoint_path, model, task.compute_digest())
         rows = Vocabulary(task).suggest_words(model, messages, word_count, prefix)
     else:
-        keyboard = _create_keyboard(model_name, task, text_path, checkpoint_path)
+        keyboard = create_keyboard(model_name, task, text_path, checkpoint_path)
         rows = keyboard.suggest_words(messages, word_count, prefix)
     for line in map("\t".join, rows) if contexts_path else itertools.chain(*rows):
         click.echo(line)
@@ -306,7 +303,7 @@ def evaluate_model(
     test_path: Path | None,
 ) -> None:
     """Compare the model with the best one that needs no network."""
-    keyboard = _create_keyboard(model_name, read_text_task(task_path), text_path, checkpoint_path)
+    keyboard = create_keyboard(model_name, read_text_task(task_path), text_path, checkpoint_path)
     baseline, metrics = keyboard.compare_models(test_path)
     if metrics.word_count == 0:
         raise OperatorError(
@@ -332,7 +329,7 @@ def roll_back_model(
     task_path: Path, text_path: Path, checkpoint_path: Path, model_name: str
 ) -> None:
     """Return to the model before the current one, until a later round has a better one."""
-    keyboard = _create_keyboard(model_name, read_text_task(task_path), text_path)
+    keyboard = create_keyboard(model_name, read_text_task(task_path), text_path)
     with _lock_checkpoint(checkpoint_path):
         header = restore_checkpoint(checkpoint_path, keyboard, keyboard.task.compute_digest())
         keyboard.roll_back()
@@ -353,62 +350,16 @@ def export_network(
     The network needs no table. If it is worse on the held-out text, the local one is written.
     """
     _check_new_file(output_path)
-    _import_torch("`learn export`", "onnxscript", "onnx")
+    import_torch("`learn export`", "onnxscript", "onnx")
     from tallynet.learning.keyboard.pretrained import PretrainedKeyboard, export_onnx
 
-    keyboard = _create_keyboard("pretrained", read_text_task(task_path), text_path, checkpoint_path)
+    keyboard = create_keyboard("pretrained", read_text_task(task_path), text_path, checkpoint_path)
     assert isinstance(keyboard, PretrainedKeyboard)
     network = keyboard.distill_network(_create_progress_reporter("distillation"))
     replace_file(output_path, export_onnx(keyboard.task, network.weights))
     if network.local_metrics.word_count:
         _print_metrics({"local": network.local_metrics, "distilled": network.distilled_metrics})
     click.echo(f"{output_path} has the {'distilled' if network.is_distilled else 'local'} network.")
-
-
-def _create_keyboard(
-    model_name: str, task: KeyboardTask | Task, text_path: Path, checkpoint_path: Path | None = None
-) -> Keyboard:
-    if isinstance(task, Task):
-        raise OperatorError("this needs a new task: the task file is of release 0.1")
-    if model_name != "pretrained":
-        keyboard = (Keyboard if model_name == "count" else NeuralKeyboard)(task, text_path)
-    else:
-        _import_torch("--model pretrained")
-        from tallynet.learning.keyboard.pretrained import PretrainedKeyboard
-
-        keyboard = PretrainedKeyboard(task, text_path)
-    if checkpoint_path is not None:
-        restore_checkpoint(checkpoint_path, keyboard, task.compute_digest())
-    return keyboard
-
-
-def _create_format_1_model(
-    model_name: str,
-    task: Task,
-    text_path: Path,
-    has_checkpoint: bool,
-    votes_on_every_probe: bool = False,
-) -> NextWordModel:
-    if model_name == "pretrained":
-        raise OperatorError("the task has no pretrained network; build it with --pretrain")
-    examples = Vocabulary(task).encode_examples(read_lines([text_path]))
-    if model_name == "count":
-        return CountModel(task.class_count, examples, votes_on_every_probe=votes_on_every_probe)
-    return NeuralModel(
-        task.class_count,
-        examples,
-        votes_on_every_probe=votes_on_every_probe,
-        private_epoch_count=0 if has_checkpoint else PRIVATE_EPOCH_COUNT,
-    )
-
-
-def _import_torch(feature: str, module_name: str = "torch", extra_name: str = "torch") -> None:
-    if not all(map(importlib.util.find_spec, ("torch", module_name))):
-        raise OperatorError(f'{feature} needs an extra: pip install ".[{extra_name}]" in a clone')
-    import torch
-
-    # The matrices are small, so more threads would mostly wait for each other.
-    torch.set_num_threads(min(torch.get_num_threads(), 4 if feature == "--pretrain" else 1))
 
 
 def _check_new_file(path: Path) -> None:

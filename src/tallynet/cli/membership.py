@@ -1,6 +1,5 @@
 """`tallynet membership`."""
 
-import time
 from pathlib import Path
 from typing import Any
 
@@ -14,16 +13,16 @@ from tallynet.cli.options import (
     PORT,
     SECONDS,
 )
-from tallynet.cli.signing import POLL_SECONDS, check_output_path, peer_option
+from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.errors import OperatorError
+from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Removal
-from tallynet.runtime.api.bodies import MemberEntry, MemberList
+from tallynet.runtime.api.bodies import MemberEntry, MemberList, PeerStatus
 from tallynet.runtime.documents import encode_document, read_document, write_document
-from tallynet.wording import format_count
 
 
 @click.group()
@@ -110,12 +109,9 @@ def revoke_certificates(
 def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -> None:
     """Submit signed REMOVALS through the running peer of PEER_DIRECTORY."""
     removals = read_document(removals_path, list[Removal])
-    client, deadline = Client.from_peer_directory(peer_directory), time.monotonic() + timeout
+    client = Client.from_peer_directory(peer_directory)
     client.submit_removals(removals)
-    while (pending := client.get_status().pending_removals) and pending.state == "submitted":
-        if time.monotonic() >= deadline:
-            break
-        time.sleep(POLL_SECONDS)
+    pending = wait_for_status(client, _has_removal_answer, timeout).pending_removals
     count = format_count(len(removals), "removal")
     if pending is None:
         click.echo(f"The network has applied {count}.")
@@ -161,6 +157,10 @@ def list_members(peer_directory: Path, absent_round_count: int, output_format: s
         click.echo(_format_members(members))
         total = format_count(len(listing.members), "registered peer")
         click.echo(f"{len(members)} of {total}, after round {listing.last_final_round}.")
+
+
+def _has_removal_answer(status: PeerStatus) -> bool:
+    return status.pending_removals is None or status.pending_removals.state != "submitted"
 
 
 def _format_members(members: list[MemberEntry]) -> str:

@@ -1,5 +1,7 @@
 """What `tallynet membership` and `tallynet keys` share."""
 
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -10,6 +12,7 @@ from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
 from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
 from tallynet.errors import OperatorError
+from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.directory import GENESIS_NAME
 
 POLL_SECONDS = 0.1
@@ -22,6 +25,16 @@ peer_option = click.option(
     help="Directory of a running peer whose registry completes the ledger, as after a restore. "
     "By default, any peer of DIRECTORY that runs.",
 )
+
+
+def wait_for_status(
+    client: Client, condition: Callable[[PeerStatus], bool], timeout_seconds: float
+) -> PeerStatus:
+    """Return the first status that meets `condition`, or the last one at the timeout."""
+    deadline = time.monotonic() + timeout_seconds
+    while not condition(status := client.get_status()) and time.monotonic() < deadline:
+        time.sleep(POLL_SECONDS)
+    return status
 
 
 def check_output_path(directory: Path, output: Path) -> None:

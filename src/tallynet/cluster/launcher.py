@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import psutil
 
+from tallynet.cluster.decisions import RemovalReader
 from tallynet.cluster.manifest import LOGS_NAME, Cluster, PeerEntry
 from tallynet.cluster.preflight import check_machine
 from tallynet.cluster.processes import (
@@ -17,7 +18,6 @@ from tallynet.cluster.processes import (
     stop_cluster,
     stop_processes,
 )
-from tallynet.cluster.removals import RemovalReader
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
 from tallynet.errors import OperatorError
 from tallynet.runtime.signals import defer_interruption, interrupt_on_termination

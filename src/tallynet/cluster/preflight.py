@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import resource
 import socket
 from pathlib import Path
 
@@ -11,6 +10,7 @@ import psutil
 from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.roster import LOOPBACK_HOST
 from tallynet.errors import OperatorError
+from tallynet.runtime.descriptors import require_descriptors
 from tallynet.runtime.directory import load_peer_config, load_peer_directory
 from tallynet.runtime.hosts import find_own_addresses, get_family
 from tallynet.runtime.limits import TransportLimits
@@ -59,12 +59,7 @@ def _check_descriptor_limit(member_count: int) -> None:
     """Only the hard limit matters, since each peer raises its own soft limit."""
     link_count = min(member_count, TransportLimits().link_count)
     required_count = BASE_DESCRIPTOR_COUNT + CONNECTIONS_PER_LINK * link_count
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if hard_limit != resource.RLIM_INFINITY and hard_limit < required_count:
-        raise OperatorError(
-            f"too few file descriptors: a peer in a network of {member_count} needs "
-            f"{required_count}, and the hard limit (`ulimit -Hn`) is {hard_limit}"
-        )
+    require_descriptors(required_count, f"a peer in a network of {member_count}")
 
 
 def _check_port(peer_index: int, port_name: str, address: str, port: int) -> None:

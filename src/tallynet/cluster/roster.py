@@ -8,6 +8,7 @@ from msgspec import Struct, structs
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.hosts import is_local_address, is_loopback_host, parse_address
+from tallynet.validation import check_field_ranges
 
 LOOPBACK_HOST = "127.0.0.1"
 ANY_HOST = "0.0.0.0"
@@ -59,9 +60,7 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
             "uplink_kbps": (0, MAX_RATE_KBPS),
             "downlink_kbps": (0, MAX_RATE_KBPS),
         }
-        for name, (minimum, maximum) in limits.items():
-            if not minimum <= (value := getattr(self, name)) <= maximum:
-                raise RosterError(f"{name} is {value}; expected {minimum} to {maximum}")
+        check_field_ranges(self, limits, RosterError)
         if len(self.cohort) > MAX_COHORT_LENGTH or _INVALID_COHORT_CHARACTER.search(self.cohort):
             raise RosterError(
                 f"cohort is {self.cohort!r}; expected at most {MAX_COHORT_LENGTH} characters "

@@ -8,9 +8,9 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from tallynet.client import Client
+from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.ledger import Ledger, read_ledger, write_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, PEERS_NAME
-from tallynet.cluster.removals import iterate_decisions
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.protocol.environment.change_verifier import list_claims
@@ -18,7 +18,7 @@ from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.runtime.database import DATABASE_NAME
-from tallynet.runtime.directory import GENESIS_NAME, STATE_NAME
+from tallynet.runtime.directory import STATE_NAME, read_genesis
 from tallynet.runtime.documents import parse_file
 from tallynet.runtime.files import lock_directory, sync_directory
 from tallynet.runtime.keys import KeyPair
@@ -63,7 +63,7 @@ def open_signer(
     if is_operator:
         _require_operator_key(directory)
     with lock_directory(directory):
-        genesis = parse_file(directory / GENESIS_NAME, Genesis.decode_record)
+        genesis = read_genesis(directory)
         ledger, first_keyring = read_ledger(directory), Keyring.from_genesis(genesis)
         _merge_decisions(directory, ledger, first_keyring, client)
         keyring = ledger.build_keyring(first_keyring)
@@ -84,9 +84,7 @@ def open_signer(
 def sign_as_operator(directory: Path, change: SignedChange) -> SignedChange:
     """Sign something that the ledger does not record. `directory` may be read-only."""
     _require_operator_key(directory)
-    first_keyring = Keyring.from_genesis(
-        parse_file(directory / GENESIS_NAME, Genesis.decode_record)
-    )
+    first_keyring = Keyring.from_genesis(read_genesis(directory))
     private_key = _read_operator_key(directory, read_ledger(directory).build_keyring(first_keyring))
     return sign_change(change, private_key, first_keyring.genesis_digest)
 

@@ -7,13 +7,13 @@ from typing import Literal
 from msgspec import Struct
 
 from tallynet.client import ClientError, PeerStatus
+from tallynet.cluster.decisions import RemovalReader
 from tallynet.cluster.manifest import Cluster, PeerEntry
 from tallynet.cluster.processes import find_peer_processes
-from tallynet.cluster.removals import RemovalReader
+from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
 from tallynet.runtime.api.remedies import HEALTHY_CAUSES, explain_status
-from tallynet.wording import format_count
 
 QUERY_TIMEOUT_SECONDS = 5.0
 QUERY_THREAD_COUNT = 32

@@ -5,12 +5,10 @@ import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import jinja2
-
 from tallynet.dashboard.snapshot import SHOWN_ROUND_COUNT, FinalRound, Snapshot
+from tallynet.html_templates import load_template
 from tallynet.runtime.api.bodies import Attendance, CohortAttendance
 from tallynet.runtime.api.remedies import HEALTHY_CAUSES
-from tallynet.wording import format_count, format_duration
 
 SHOWN_COHORT_COUNT = 12
 SHOWN_RANGE_COUNT = 6  # of peer indices, in one list
@@ -96,20 +94,7 @@ def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHis
     return sorted(histories, key=lambda history: history.mean_share)
 
 
-def _load_template() -> jinja2.Template:
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("tallynet.dashboard"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-    )
-    environment.filters |= {
-        "counted": format_count,
-        "duration": format_duration,
-        "indices": format_indices,
-        "number": "{:,}".format,
-    }
-    limits = {"cohort_limit": SHOWN_COHORT_COUNT, "round_limit": SHOWN_ROUND_COUNT}
-    return environment.get_template("page.html", globals=limits)
-
-
-_TEMPLATE = _load_template()
+_TEMPLATE = load_template(
+    "tallynet.dashboard", "page.html", {"indices": format_indices, "number": "{:,}".format}
+)
+_TEMPLATE.globals.update(cohort_limit=SHOWN_COHORT_COUNT, round_limit=SHOWN_ROUND_COUNT)

@@ -8,12 +8,12 @@ every packet. The peers get no signal, and receive the delayed data after the he
 import asyncio
 import contextlib
 import functools
-import resource
 import threading
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.descriptors import raise_descriptor_limit, require_descriptors
 
 CHUNK_BYTES = 65_536
 BASE_DESCRIPTOR_COUNT = 256
@@ -87,7 +87,11 @@ class Proxies:
 @contextlib.contextmanager
 def run_proxies(routes: Sequence[Route]) -> Iterator[Proxies]:
     # Both peers of a pair may dial at once, and each connection takes two descriptors.
-    _reserve_descriptors(BASE_DESCRIPTOR_COUNT + 2 * len(routes) ** 2)
+    descriptor_count = BASE_DESCRIPTOR_COUNT + 2 * len(routes) ** 2
+    require_descriptors(
+        descriptor_count, f"a partition with --peers {len(routes)}" if routes else "the demo"
+    )
+    raise_descriptor_limit(descriptor_count)
     with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
         loop = runner.get_loop()
         thread = threading.Thread(target=loop.run_forever)
@@ -100,14 +104,3 @@ def run_proxies(routes: Sequence[Route]) -> Iterator[Proxies]:
         finally:
             loop.call_soon_threadsafe(loop.stop)
             thread.join()
-
-
-def _reserve_descriptors(required_count: int) -> None:
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= hard_limit < required_count:
-        raise OperatorError(
-            f"the partition needs {required_count} file descriptors, and the hard limit "
-            f"(`ulimit -Hn`) is {hard_limit}; lower --peers"
-        )
-    if 0 <= soft_limit < required_count:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (required_count, hard_limit))

@@ -17,6 +17,7 @@ from msgspec import Struct, structs
 from tallynet.learning.learner import Array
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import ABSTAIN
+from tallynet.validation import check_field_ranges
 
 DEFAULT_STRIPE_COUNT = 10
 DEFAULT_BUDGET_BYTES = 16_000
@@ -71,9 +72,7 @@ class Bridge(Struct, frozen=True):
             "budget_bytes": (1, 10_000_000),
             "value_bits": (2, 16),
         }
-        for name, (minimum, maximum) in limits.items():
-            if not minimum <= (value := getattr(self, name)) <= maximum:
-                raise ValueError(f"{name} is {value}; expected {minimum} to {maximum}")
+        check_field_ranges(self, limits)
         if not 0 < self.value_limit < math.inf:
             raise ValueError(f"value_limit is {self.value_limit}; expected a positive number")
         # An integer would have another encoding, and so another digest, than the equal float.

@@ -12,6 +12,7 @@ from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.members import Member as Member
 from tallynet.protocol.members import PackedMembers
+from tallynet.validation import check_field_ranges
 
 MINIMUM_QUORUM_PERCENT = 60
 MAXIMUM_PROBE_COUNT = 1_000_000
@@ -63,9 +64,7 @@ class Settings(Struct, frozen=True, kw_only=True):
             "relay_chunk_bytes": (16, 2**20),
             "minimum_label_votes": (1, MAX_PEER_INDEX + 1),
         }
-        for name, (minimum, maximum) in limits.items():
-            if not minimum <= (value := getattr(self, name)) <= maximum:
-                raise ValueError(f"{name} is {value}; expected {minimum} to {maximum}")
+        check_field_ranges(self, limits)
 
     @property
     def first_averaged_probe(self) -> int:

@@ -4,13 +4,11 @@ from pathlib import Path
 from statistics import fmean, median
 from typing import NamedTuple
 
-import jinja2
-
+from tallynet.html_templates import load_template
 from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
-from tallynet.wording import format_count, format_duration
 
 TEST_LABELS = {
     "global": "Global text",
@@ -42,17 +40,8 @@ def compute_costs(report: Report) -> Costs:
 def write_report(report: Report, output_directory: Path) -> Path:
     """Write both files, and return the path of the page."""
     replace_file(output_directory / "report.json", encode_document(report), PUBLIC_FILE_MODE)
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("tallynet.report"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-    )
-    environment.filters |= {
-        "counted": format_count,
-        "duration": format_duration,
-        "percent": "{:.1%}".format,
-    }
-    page = environment.get_template("report.html").render(
+    template = load_template("tallynet.report", "report.html", {"percent": "{:.1%}".format})
+    page = template.render(
         report=report,
         costs=compute_costs(report),
         charts=render_charts(report),

@@ -94,6 +94,10 @@ def write_peer_files(
     create_file(path / CONFIG_NAME, encode_document(config))
 
 
+def read_genesis(directory: Path) -> Genesis:
+    return parse_file(directory / GENESIS_NAME, Genesis.decode_record)
+
+
 def load_peer_config(path: Path) -> PeerConfig:
     """Read only the configuration of the peer directory `path`."""
     config_path = path / CONFIG_NAME
@@ -108,7 +112,7 @@ def load_peer_config(path: Path) -> PeerConfig:
 def load_peer_directory(path: Path) -> PeerDirectory:
     """Read the top of the peer directory `path`, and check that its files belong together."""
     config = load_peer_config(path)
-    genesis = parse_file(path / GENESIS_NAME, Genesis.decode_record)
+    genesis = read_genesis(path)
     private_key, public_key = parse_file(
         path / KEY_NAME, lambda key: (key, derive_peer_public_key(key))
     )

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import gc
 import os
-import resource
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -15,19 +14,21 @@ import uvloop
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.application import serve_api
 from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavailableError
+from tallynet.runtime.descriptors import raise_descriptor_limit
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.driver import WRITE_RETRY_SECONDS, Driver
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
 from tallynet.runtime.state_directory import open_storage
 from tallynet.runtime.storage import Storage
 
+# The default soft limit, 256 on macOS and 1,024 on Linux, is below the transport's bounds.
 FILE_DESCRIPTOR_COUNT = 8_192
 
 
 def serve_peer(path: Path) -> None:
     directory = load_peer_directory(path)
     configure_logging(directory.config.member.index)
-    _raise_file_descriptor_limit()
+    raise_descriptor_limit(FILE_DESCRIPTOR_COUNT)
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them
     with lock_peer_directory(path):
         try:
@@ -99,11 +100,3 @@ async def _serve_storage(
         report_start()
         if error := await asyncio.shield(driver.stopped):
             raise error
-
-
-def _raise_file_descriptor_limit() -> None:
-    """The default soft limit, 256 on macOS and 1,024 on Linux, is below the transport's bounds."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if 0 <= soft_limit < FILE_DESCRIPTOR_COUNT:
-        limit = hard_limit if 0 <= hard_limit < FILE_DESCRIPTOR_COUNT else FILE_DESCRIPTOR_COUNT
-        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))

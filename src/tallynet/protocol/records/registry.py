@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.records.uplinks import NO_RATES, Rates, merge_rates
-from tallynet.wording import format_count
 
 _UNREGISTERED = -1
 _NO_JOINS = PackedMembers.pack_members(())

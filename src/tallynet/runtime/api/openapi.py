@@ -182,7 +182,7 @@ def _describe_operation(
 
 def _name_operation(method: str, path: str) -> str:
     """Return a generated client's function name, such as `put_vote` or `get_round`."""
-    name = path.rpartition("/")[2].strip("{}").removesuffix(".json")
+    name = path.rpartition("/")[2].strip("{}").removesuffix(".json").replace("-", "_")
     return f"{method}_{'decision' if name == 'height' else name}"
 
 

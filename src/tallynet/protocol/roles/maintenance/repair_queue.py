@@ -104,9 +104,8 @@ class RepairQueue:
         if is_open:
             return self._list_own_assignments(epoch)
         absent = self._find_absent_peers()
-        return self._list_needed_assignments(epoch, absent) + self._list_repairer_assignments(
-            epoch, absent
-        )
+        needed = self._list_needed_assignments(epoch, absent)
+        return needed + self._list_repairer_assignments(epoch, absent)
 
     def check_timeouts(self) -> None:
         if not (self._absence_times or self._departed):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
+from tallynet.formatting import format_count
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -14,7 +15,6 @@ from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.registry import Registry
-from tallynet.wording import format_count
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
 MAX_JOINS_PER_DECISION = 1_000

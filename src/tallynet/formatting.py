@@ -1,4 +1,4 @@
-"""Text for people."""
+"""Formats counts and durations for messages and pages."""
 
 
 def format_count(count: int, noun: str) -> str:

@@ -1,4 +1,4 @@
-"""Learn from the decisions of a running network which peers it has added and removed."""
+"""Read the decisions of a running network, and the removals in them."""
 
 import contextlib
 import itertools

@@ -1,0 +1,68 @@
+"""Creates the model that the options of `tallynet learn` name. PyTorch is imported on demand."""
+
+import importlib.util
+from pathlib import Path
+
+from tallynet.errors import OperatorError
+from tallynet.learning.checkpoint import restore_checkpoint
+from tallynet.learning.count_model import CountModel
+from tallynet.learning.keyboard.learner import Keyboard
+from tallynet.learning.keyboard.neural import NeuralKeyboard
+from tallynet.learning.keyboard.task import KeyboardTask
+from tallynet.learning.neural_model import PRIVATE_EPOCH_COUNT, NeuralModel
+from tallynet.learning.next_word import NextWordModel
+from tallynet.learning.task import Task
+from tallynet.learning.text import read_lines
+from tallynet.learning.text_task import Vocabulary
+
+
+def create_keyboard(
+    model_name: str, task: KeyboardTask | Task, text_path: Path, checkpoint_path: Path | None = None
+) -> Keyboard:
+    if isinstance(task, Task):
+        raise OperatorError("this needs a new task: the task file is of release 0.1")
+    if model_name != "pretrained":
+        keyboard = (Keyboard if model_name == "count" else NeuralKeyboard)(task, text_path)
+    else:
+        import_torch("--model pretrained")
+        from tallynet.learning.keyboard.pretrained import PretrainedKeyboard
+
+        keyboard = PretrainedKeyboard(task, text_path)
+    if checkpoint_path is not None:
+        restore_checkpoint(checkpoint_path, keyboard, task.compute_digest())
+    return keyboard
+
+
+def create_format_1_model(
+    model_name: str,
+    task: Task,
+    text_path: Path,
+    has_checkpoint: bool,
+    votes_on_every_probe: bool = False,
+) -> NextWordModel:
+    if model_name == "pretrained":
+        raise OperatorError("the task has no pretrained network; build it with --pretrain")
+    examples = Vocabulary(task).encode_examples(read_lines([text_path]))
+    if model_name == "count":
+        return CountModel(task.class_count, examples, votes_on_every_probe=votes_on_every_probe)
+    return NeuralModel(
+        task.class_count,
+        examples,
+        votes_on_every_probe=votes_on_every_probe,
+        private_epoch_count=0 if has_checkpoint else PRIVATE_EPOCH_COUNT,
+    )
+
+
+def import_torch(
+    feature: str,
+    module_name: str = "torch",
+    extra_name: str = "torch",
+    *,
+    max_thread_count: int = 1,
+) -> None:
+    if not all(map(importlib.util.find_spec, ("torch", module_name))):
+        raise OperatorError(f'{feature} needs an extra: pip install ".[{extra_name}]" in a clone')
+    import torch
+
+    # The matrices are small, so more threads would mostly wait for each other.
+    torch.set_num_threads(min(torch.get_num_threads(), max_thread_count))
