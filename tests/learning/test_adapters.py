@@ -1,3 +1,4 @@
+import contextlib
 import math
 
 import numpy as np
@@ -85,6 +86,22 @@ def test_indices_of_a_local_encoder_are_refused_unless_the_learner_resumes():
     with pytest.raises(ValueError, match=r"classes 0 to 1 of 4.*class_names=range\(4\)"):
         learner.check_task(Task(PROBES, 4))
     learner.check_task(Task(PROBES, 4), has_checkpoint=True)
+
+
+@pytest.mark.parametrize(
+    ("usual_labels", "message"),
+    [
+        ([0, 2, 1, 3], "class 1 is their 2, 2 is their 1;"),
+        ([1, 2, 3, 0], "class 0 is their 1, 1 is their 2, 2 is their 3, 3 is their 0;"),
+        ([0, 1, 2, 3], None),
+        ([1, 2, 2, -1], None),  # rare classes are outvoted
+    ],
+)
+def test_labels_that_permute_unnamed_classes_are_refused(usual_labels, message):
+    learner = create_sklearn_learner(PROBES, PROBE_CLASSES)
+    labels = np.where(np.arange(len(PROBES)) % 10, np.array(usual_labels)[PROBE_CLASSES], 3)
+    with pytest.raises(ValueError, match=message) if message else contextlib.nullcontext():
+        learner.check_labels(PROBES, labels)
 
 
 def test_learner_without_rows_abstains_and_learns_the_labels(create_learner):

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning import Bridge, Task, TrainingLoop, training_loop
+from tallynet.learning import Bridge, FeatureLearner, Task, TrainingLoop, training_loop
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.training_loop import LearnerError
 from tallynet.protocol.interface import RoundRecord
@@ -283,3 +283,22 @@ def test_loop_waits_for_its_peer_to_start(checkpoint_path):
     assert (
         TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path).run_round().record.round == 1
     )
+
+
+def test_learner_with_permuted_classes_distills_nothing_also_after_a_restart(checkpoint_path):
+    class PermutedLearner(FeatureLearner):
+        def fit_model(self, features, targets):
+            assert len(features) == len(probes)
+
+        def predict_classes(self, features):
+            return 1 - features[:, 0] % 2
+
+    probes = np.arange(40)[:, None]
+    task = Task(probes, class_count=2)
+    for last_final_round in (0, 1):
+        peer = InMemoryPeer(last_final_round, task=task)
+        peer.get_labels = lambda *_: probes[:, 0] % 2
+        loop = TrainingLoop(PermutedLearner(probes, probes[:, 0] % 2), task, peer, checkpoint_path)
+        with pytest.raises(LearnerError, match="number the classes differently"):
+            loop.run_round()
+        assert loop.completed_round == 0

@@ -12,6 +12,10 @@ from tallynet.learning.learner import Array, State
 from tallynet.learning.task import Task
 from tallynet.tally.vector import ABSTAIN
 
+# A class counts as outvoted by another if this share of at least this many votes got that label.
+MIN_OUTVOTED_SHARE = 0.75
+MIN_OUTVOTED_COUNT = 15
+
 _logger = logging.getLogger(__name__)
 
 
@@ -84,6 +88,15 @@ class FeatureLearner(abc.ABC):
                 "classes equally; use Task(probes, class_names=...) for a new network"
             )
 
+    def check_labels(self, probes: Array, labels: Array) -> None:
+        """Raise `ValueError` if `labels` permute the classes of a task that has no names."""
+        if not self._class_names and (cycle := _find_cycle(self.predict_vote(probes), labels)):
+            pairs = ", ".join(f"{own} is their {other}" for own, other in cycle.items())
+            raise ValueError(
+                f"the other peers number the classes differently: this peer's class {pairs}; "
+                "use Task(probes, class_names=...) and task=task, in a new network"
+            )
+
     def predict_vote(self, probes: Array) -> Array:
         probes = convert_features("probes", probes)
         has_evidence = self._evidence.has_evidence(probes)
@@ -133,6 +146,22 @@ def _check_numbering(targets: Array, class_count: int) -> None:
             "had numbered only its own; use Task(probes, class_names=...) and task=task. If all "
             f"peers share these numbers, class_names=range({class_count}) fits the same network"
         )
+
+
+def _find_cycle(vote: Array, labels: Array) -> dict[int, int]:
+    """Return classes of `vote` that outvote each other in a cycle, each with its usual label.
+
+    A weak model or a rare class is outvoted too, but only a permutation closes a cycle.
+    """
+    pairs = np.stack([vote, labels])[:, (vote != ABSTAIN) & (labels != ABSTAIN)]
+    (own, other), counts = np.unique(pairs, axis=1, return_counts=True)
+    minimums = np.maximum(MIN_OUTVOTED_COUNT, MIN_OUTVOTED_SHARE * np.bincount(pairs[0])[own])
+    is_outvoted = (own != other) & (counts >= minimums)
+    successors = dict(zip(own[is_outvoted].tolist(), other[is_outvoted].tolist(), strict=True))
+    while dead_ends := [key for key, label in successors.items() if label not in successors]:
+        for key in dead_ends:
+            del successors[key]
+    return successors
 
 
 def _check_column_names(names: tuple[str, ...], expected_names: tuple[str, ...]) -> None:

@@ -296,7 +296,10 @@ class _FixedProbeSteps:
         labels = np.concatenate([result.labels for result in results])
         order = np.argsort(labels == ABSTAIN, kind="stable")
         indices = np.sort(order[np.unique(rows[order], return_index=True)[1]])
-        self._learner.distill_labels(self._task.probe_pool[rows[indices]], labels[indices])
+        probes, labels = self._task.probe_pool[rows[indices]], labels[indices]
+        if previous is None and isinstance(self._learner, FeatureLearner):
+            self._learner.check_labels(probes, labels)  # it has fitted only its private rows
+        self._learner.distill_labels(probes, labels)
 
 
 def _adapt_learner(
