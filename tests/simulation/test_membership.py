@@ -1,10 +1,13 @@
 """Removals and registry changes while peers fail."""
 
+from collections import defaultdict
+
 import pytest
 from msgspec import structs
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import FreshnessReply, LabelsReply
+from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.placement import layout
 from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
 from tallynet.simulation.scenario import build_member
@@ -14,6 +17,7 @@ from tests.simulation.support import (
     admit_votes,
     get_status,
     join_peers,
+    list_abort_reasons,
     list_running_peers,
     run_round,
     start_network,
@@ -137,6 +141,57 @@ def test_new_contact_does_not_restart_the_delay_of_a_join(monkeypatch):
     join_peers(simulation, 10)  # three decisions in `TIMEOUT_SECONDS`, less than two delays
 
     assert len(simulation.registered) == 15
+
+
+def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quorum():
+    simulation = start_network(8, FIXED_RATES)
+    run_round(simulation, range(8))
+    admit_votes(simulation, [0])
+    simulation.request_removal(simulation.nodes[1].process, [7])
+    simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds)
+    assert not list_abort_reasons(simulation)
+
+    simulation.wait_until(
+        lambda: 7 not in simulation.registered, FIXED_RATES.membership_delay_seconds, "the removal"
+    )
+    assert 0 in run_round(simulation, range(1, 7)).counted
+
+
+def test_each_round_gets_the_whole_delay_before_an_old_removal_aborts_it():
+    simulation = start_network(5, FIXED_RATES)
+    cut = simulation.cut_off_peers([3, 4])
+    admit_votes(simulation, [0])
+    simulation.request_removal(simulation.nodes[0].process, [2])  # refused, for lack of a quorum
+    simulation.scheduler.advance_time(2 * FIXED_RATES.membership_delay_seconds)
+    run_round(simulation, range(3))
+    admit_votes(simulation, [0])
+    abort_count = len(list_abort_reasons(simulation))
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds - 10)
+
+    assert len(list_abort_reasons(simulation)) == abort_count
+    simulation.wait_until(lambda: 2 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+
+
+def test_changes_are_merged_on_their_way_to_the_proposer_and_the_refusal_returns():
+    simulation = start_network(32, FIXED_RATES, holders_per_cell=4, merge_radix=2)
+    senders = defaultdict(set)
+
+    def record_senders(process, destination, frame):
+        for message in frame:
+            if type(message) is ChangeRequest:
+                senders[message.height, destination].add(process.index)
+
+    simulation.hooks.on_send.append(record_senders)
+    join_peers(simulation, 16)
+    assert len(set().union(*senders.values())) >= 12
+    assert max(map(len, senders.values())) <= 6  # the other voters of a cell, and a few forwarders
+
+    simulation.request_removal(simulation.nodes[5].process, range(24))
+    simulation.request_removal(simulation.nodes[40].process, range(24, 48))
+    simulation.scheduler.advance_time(15)
+    for peer in (5, 40):
+        assert get_status(simulation, peer).pending_removals.state == "refused"
 
 
 @pytest.mark.parametrize("is_silent", [False, True])

@@ -54,6 +54,7 @@ from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.membership.change_forwarder import ChangeForwarder
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
@@ -144,6 +145,12 @@ class Attempt:
         self._report_forwarder = ReportForwarder(
             environment, detector, epoch, router, self.relay.has_proposal
         )
+        self.change_forwarder = ChangeForwarder(
+            environment,
+            detector,
+            height,
+            lambda level: router.iterate_candidates(level, cell.index),
+        )
         self.cell_leader = CellLeader(
             environment,
             detector,
@@ -179,8 +186,7 @@ class Attempt:
             InputLost: self._route_loss,
             RouteRefused: self._route_refusal,
             ChangeRequest: verifier.guard_handler(
-                self._proposer.handle_change_request,
-                lambda request: verifier.list_claims([request]),
+                self._route_changes, lambda request: verifier.list_claims([request])
             ),
             RelayRequest: self.relay.handle_request,
             RelayChunk: self.relay.handle_chunk,
@@ -212,6 +218,7 @@ class Attempt:
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
         self._forwarder.check_timeouts(self._router, self.cell.index)
+        self.change_forwarder.check_timeouts()
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
         if self._warm_up_time is not None and self._clock.check_deadline(self._warm_up_time):
@@ -304,6 +311,12 @@ class Attempt:
             self._proposer.handle_report(sender, report)
         else:
             self._report_forwarder.handle_report(report)
+
+    def _route_changes(self, sender: int, request: ChangeRequest) -> None:
+        if request.level < self._router.top_level:
+            self.change_forwarder.handle_request(sender, request)
+        else:
+            self._proposer.handle_change_request(sender, request)
 
     def _route_close_request(self, sender: int, request: CloseRequest) -> None:
         self._router.check_address(request.level, request.cells)

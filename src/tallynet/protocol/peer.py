@@ -133,7 +133,7 @@ class Peer:
             CellLogReply: self._repair.handle_log_reply,
             FreshnessReply: self._handle_freshness_reply,
             JoinRequest: self._handle_join_request,
-            RemovalReply: self._membership.handle_removal_reply,
+            RemovalReply: self._handle_removal_reply,
         }
         self._dispatcher = Dispatcher(
             environment,
@@ -297,6 +297,12 @@ class Peer:
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
         self._membership.handle_join_request(sender, request)
         self._outbox.send_message(sender, Pong(self._history.height))
+
+    def _handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
+        if reply.level is None:
+            self._membership.handle_removal_reply(sender, reply)
+        elif self._attempt is not None:
+            self._attempt.change_forwarder.handle_reply(reply)
 
     def _handle_decided(self, sender: int, message: Decided) -> None:
         if self._attempt is None or message.height != self._history.height + 1:

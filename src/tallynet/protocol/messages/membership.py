@@ -16,11 +16,14 @@ class JoinRequest(Message, tag=8):
 
 
 class ChangeRequest(AttemptMessage, tag=27):
-    joins: list[Member]  # all that the sender is the contact of; it withdraws any other
-    removals: list[Removal]  # likewise, all that were submitted through the sender
+    """All changes that the sender passes on to this level. It withdraws any other."""
+
+    joins: list[Member]
+    removals: list[Removal]
     nonces: dict[PeerIndex, Natural] = field(default_factory=dict)  # of the joining processes
-    join_age_seconds: Natural = 0  # of the oldest; a batch of joins can take several attempts
+    age_seconds: Natural = 0  # how long the oldest has waited in this round, over all attempts
     key_orders: KeyOrders = ()
+    level: Natural = 0  # of the receiver, in the tree of `services/routing/router.py`
 
 
 class RemovalReply(Message, tag=70):
@@ -29,3 +32,4 @@ class RemovalReply(Message, tag=70):
     peers: PeerSet
     is_refused: bool
     reason: str
+    level: Natural | None = None  # at which the receiver forwards; None for the origin

@@ -117,7 +117,8 @@ class Proposer:
         leader = self._leader
         if leader is not None and not leader.entries:
             if self._is_poll_complete and self._changes.removal_time <= self._request_time:
-                self._changes.answer_removals(self._describe_fleet(leader, leader.promised.members))
+                fleet = self._describe_fleet(leader, leader.promised.members)
+                self._changes.answer_removals(fleet, self._child_level)
             self._propose_decision(leader)
         if self._needs_poll() and self._clock.check_deadline(self._ballots.start_time):
             self._start_poll()

@@ -28,7 +28,7 @@ class _JoiningProcess:
 
 
 class MembershipAgent:
-    """Repeats changes to the proposer until they take effect.
+    """Repeats changes to the cell's leader, which forwards them, until they take effect.
 
     A joining peer uses any registered one as its *contact*. A device that is registered after it
     has exited raises the quorum, so the contact watches it, and withdraws its join if it fails.
@@ -51,7 +51,10 @@ class MembershipAgent:
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
         self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
+        self._removal_time = math.inf  # when the oldest of them was submitted
         self._removal_reply: RemovalReply | None = None
+        self._round_number = history.epoch.round_number
+        self._round_time = -math.inf  # when this peer entered that round, unless it started in it
         self._key_orders: tuple[KeyOrder, ...] = ()
         self._keyring = history.keyring  # it authorizes every pending change
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
@@ -65,6 +68,8 @@ class MembershipAgent:
             self._removals = {}
         self._removal_reply = None
         self._discard_unauthorized_changes()
+        if not self._list_removals():
+            self._removal_time = self._clock.now
         expiry = self._clock.now + REMOVAL_LIFETIME_SECONDS
         self._removals |= {removal.index: (removal, expiry) for removal in removals}
         self._retries = self._detector.create_retries()
@@ -108,6 +113,8 @@ class MembershipAgent:
         if epoch.registry.is_unused_index(self._identity.index):
             self._request_join()
             return
+        if epoch.round_number != self._round_number:
+            self._round_number, self._round_time = epoch.round_number, self._clock.now
         self._discard_unauthorized_changes()
         nonces = self._watch_joining_processes()
         if nonces != self._requested_nonces:
@@ -118,19 +125,25 @@ class MembershipAgent:
         if not (nonces or self._removals or self._key_orders or is_withdrawing):
             return
         self._clock.schedule_tick()
-        proposer = self._detector.select_peer(epoch.layout.iterate_proposers(epoch.height))
-        if proposer is not None and self._retries.should_transmit(epoch.height, proposer):
+        cell = epoch.layout.get_cell(self._identity.index)
+        leader = self._detector.select_peer(cell.iterate_leaders(epoch.height) if cell else ())
+        if leader is not None and self._retries.should_transmit(epoch.height, leader):
             joins = [self._joining[index].member for index in nonces]
             if joins:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
             if (removals := self._list_removals()) or joins or self._key_orders or is_withdrawing:
-                ages = (self._clock.now - self._joining[i].start_time for i in nonces)
-                age = int(max([0, *ages]))
+                age = self._compute_age_seconds(nonces)
                 request = ChangeRequest(
                     epoch.height, joins, removals, nonces, age, self._key_orders
                 )
-                self._outbox.send_message(proposer, request)
+                self._outbox.send_message(leader, request)
+
+    def _compute_age_seconds(self, joining: Iterable[int]) -> int:
+        """A change can take several decisions, and waits for a slow round only once."""
+        start_times = [self._joining[index].start_time for index in joining]
+        start_times.append(self._removal_time if self._removals else self._clock.now)
+        return int(self._clock.now - max(min(start_times), self._round_time))
 
     def _discard_unauthorized_changes(self) -> None:
         """After a key order, the proposer would refuse a whole request for one such change."""

@@ -42,12 +42,15 @@ class Changes(NamedTuple):
 class _Join(NamedTuple):
     member: Member
     nonce: int
-    contact: int
+    forwarder: int
     expiry: float
 
 
 class PendingChanges:
-    """The changes that were requested in one attempt. Each expires unless it is repeated."""
+    """The changes that were requested in one attempt. Each expires unless it is repeated.
+
+    A *forwarder* is a child of the proposer in the router's tree.
+    """
 
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self.start_time = math.inf
@@ -61,8 +64,8 @@ class PendingChanges:
         self._registry = epoch.registry
         self._leaving = epoch.layout.leaving
         self._joins: dict[int, _Join] = {}
-        self._removals: dict[int, tuple[list[Removal], float]] = {}  # by contact, with an expiry
-        self._unanswered: dict[int, PeerSet] = {}  # by contact: the peers that it asks to remove
+        self._removals: dict[int, tuple[list[Removal], float]] = {}  # by forwarder, with expiry
+        self._unanswered: dict[int, PeerSet] = {}  # by forwarder: the peers to remove
         self._expiry = -math.inf  # of the last change
 
     def __bool__(self) -> bool:
@@ -70,34 +73,34 @@ class PendingChanges:
             self._joins or self._removals or self.key_orders
         )
 
-    def handle_request(self, contact: int, request: ChangeRequest) -> None:
-        """The request replaces the changes that `contact` has requested before."""
+    def handle_request(self, forwarder: int, request: ChangeRequest) -> None:
+        """The request replaces the changes that `forwarder` has requested before."""
         now, registry = self._clock.now, self._registry
         if not self:
             self.start_time, self._joins, self._removals = now, {}, {}
-        self.start_time = min(self.start_time, now - request.join_age_seconds)
+        self.start_time = min(self.start_time, now - request.age_seconds)
         expiry = now + self._timing.demand_lease_seconds
         self.key_orders = max(self.key_orders, request.key_orders, key=len)
         if request.joins or request.removals or request.key_orders:
             self._expiry = expiry
-        self._joins = {i: join for i, join in self._joins.items() if join.contact != contact}
+        self._joins = {i: join for i, join in self._joins.items() if join.forwarder != forwarder}
         for member in request.joins:
             if registry.is_unused_index(member.index):
                 nonce = request.nonces.get(member.index, 0)
-                self._joins[member.index] = _Join(member, nonce, contact, expiry)
-        previous_removals, _ = self._removals.pop(contact, ([], 0))
+                self._joins[member.index] = _Join(member, nonce, forwarder, expiry)
+        previous_removals, _ = self._removals.pop(forwarder, ([], 0))
         removals = [
             removal
             for removal in request.removals
             if not (removal.index in registry.removed or registry.names_other_key(removal))
         ]
         if removals:
-            self._removals[contact] = (removals, expiry)
-            self._unanswered[contact] = PeerSet.from_indices(r.index for r in request.removals)
+            self._removals[forwarder] = (removals, expiry)
+            self._unanswered[forwarder] = PeerSet.from_indices(r.index for r in request.removals)
             if removals != previous_removals:
                 self.removal_time = now
 
-    def answer_removals(self, fleet: FleetState) -> None:
+    def answer_removals(self, fleet: FleetState, child_level: int) -> None:
         """`fleet` is from a poll that began after `removal_time`."""
         if not self._unanswered:
             return
@@ -107,8 +110,9 @@ class PendingChanges:
             verdict = (False, "the next decision applies the batch")
         else:
             verdict = (bool(refusal), refusal or "the other peers first copy labels and fragments")
-        for contact, peers in self._unanswered.items():
-            self._outbox.send_message(contact, RemovalReply(self._height, peers, *verdict))
+        for forwarder, peers in self._unanswered.items():
+            reply = RemovalReply(self._height, peers, *verdict, child_level)
+            self._outbox.send_message(forwarder, reply)
         self._unanswered = {}
 
     def select_changes(self, fleet: FleetState) -> Changes:
@@ -117,7 +121,7 @@ class PendingChanges:
             [
                 join
                 for index, join in sorted(self._joins.items())
-                if now < join.expiry and join.contact in fleet.reachable and index not in removals
+                if now < join.expiry and join.forwarder in fleet.reachable and index not in removals
             ][:MAX_JOINS_PER_DECISION],
             fleet,
         )

@@ -1,0 +1,107 @@
+"""Merges `ChangeRequest`s on their way up the router's tree, and passes the replies down.
+
+Any peer can be the contact of a joining device. It addresses its cell's leader, so the proposer
+hears only from its children in the tree, however many devices join.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
+from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
+
+# All contacts repeat their requests when a height begins. The first message waits for the others.
+BATCH_DELAY_SECONDS = 0.05
+
+
+@dataclass
+class _Level:
+    retries: Retries
+    send_time: float  # the earliest for changed requests, since each message has all of them
+    has_unsent_change: bool = False
+    # By sender, with its arrival time.
+    requests: dict[int, tuple[ChangeRequest, float]] = field(default_factory=dict)
+
+
+class ChangeForwarder:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        height: int,
+        iterate_candidates: Callable[[int], Iterable[int]],
+    ) -> None:
+        """`iterate_candidates` yields the peers that serve a level above this peer's cell."""
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._height = height
+        self._iterate_candidates = iterate_candidates
+        self._levels: dict[int, _Level] = {}
+
+    def handle_request(self, sender: int, request: ChangeRequest) -> None:
+        now = self._clock.now
+        if request.level not in self._levels:
+            retries = self._detector.create_retries()
+            self._levels[request.level] = _Level(retries, now + BATCH_DELAY_SECONDS)
+        level = self._levels[request.level]
+        previous, _ = level.requests.get(sender, (None, now))
+        if previous is None or request != replace(previous, age_seconds=request.age_seconds):
+            level.has_unsent_change = True
+            self._clock.schedule_check(level.send_time)
+        level.requests[sender] = (request, now)
+
+    def handle_reply(self, reply: RemovalReply) -> None:
+        """The verdict is on all pending removals, so it answers each request that it covers."""
+        if reply.level not in self._levels:
+            return
+        child_level = reply.level - 1 if reply.level else None
+        for sender, (request, _) in self._levels[reply.level].requests.items():
+            peers = PeerSet.from_indices(removal.index for removal in request.removals)
+            if peers and peers <= reply.peers:
+                self._outbox.send_message(sender, replace(reply, peers=peers, level=child_level))
+
+    def check_timeouts(self) -> None:
+        for index, level in list(self._levels.items()):
+            self._clock.schedule_tick()
+            self._discard_requests(level)
+            if level.has_unsent_change:
+                if not self._clock.check_deadline(level.send_time):
+                    continue
+                level.has_unsent_change, level.retries = False, self._detector.create_retries()
+                level.send_time = self._clock.now + self._timing.retry_delay_seconds
+            recipient = self._detector.select_peer(self._iterate_candidates(index + 1))
+            if recipient is not None and level.retries.should_transmit(None, recipient):
+                self._outbox.send_message(recipient, self._merge_requests(level, index + 1))
+            if not level.requests:  # if that withdrawal is lost, the changes expire
+                del self._levels[index]
+
+    def _discard_requests(self, level: _Level) -> None:
+        """A contact that has failed cannot withdraw the join of a device that exits."""
+        for sender, (request, arrival_time) in list(level.requests.items()):
+            is_expired = self._clock.now >= arrival_time + self._timing.demand_lease_seconds
+            if is_expired or (request.joins and not self._detector.watch_peer(sender)):
+                del level.requests[sender]
+                level.has_unsent_change = True
+
+    def _merge_requests(self, level: _Level, next_index: int) -> ChangeRequest:
+        requests = [request for request, _ in level.requests.values()]
+        joins = {m.index: (m, r.nonces.get(m.index, 0)) for r in requests for m in r.joins}
+        indices = sorted(joins)[:MAX_JOINS_PER_DECISION]
+        ages = (r.age_seconds + self._clock.now - time for r, time in level.requests.values())
+        return ChangeRequest(
+            self._height,
+            [joins[index][0] for index in indices],
+            list({removal.index: removal for r in requests for removal in r.removals}.values()),
+            {index: joins[index][1] for index in indices},
+            int(max(ages, default=0)),
+            max((request.key_orders for request in requests), key=len, default=()),
+            next_index,
+        )
