@@ -110,7 +110,9 @@ class Uploader:
         delegates = iterate_delegates(self._layout, self._cell, self._height, self._index)
         if needs_delegate(self._member, self._cell):
             yield from delegates
-        elif is_small and self._index in self._disperser.delegates:
+        elif (is_small or has_low_bandwidth(self._member)) and (
+            self._index in self._disperser.delegates
+        ):
             yield from itertools.islice(delegates, 2)
         elif is_small and self._is_voting_ending():
             # Fast holders have no capacity for every vote, but the round waits for the last ones.
