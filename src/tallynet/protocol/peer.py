@@ -225,6 +225,10 @@ class Peer:
             self._repair.check_timeouts()
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
+    def has_effects(self, deadline: float) -> bool:
+        """Return whether `collect_effects` has more to report than the known `deadline`."""
+        return self._outbox.has_effects or self._disk.has_batch or self._clock.deadline != deadline
+
     def collect_effects(self) -> Effects:
         while (message := self._outbox.take_local_message()) is not None:
             self._dispatcher.dispatch_stored_message(self._identity.index, message)

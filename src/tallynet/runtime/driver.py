@@ -134,7 +134,6 @@ class Driver(PeerDriver):
             messages = decode_messages(frame)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise WireError(f"a frame cannot be decoded: {error}") from error
-        self.schedule_flush()
         now = time.monotonic()
         try:
             for message in messages:
@@ -143,6 +142,9 @@ class Driver(PeerDriver):
             raise WireError(f"a message is invalid: {error}") from error
         except Exception as error:
             self.stop(error)
+        finally:
+            if self.peer.has_effects(self._deadline):  # most fragments and receipts have none
+                self.schedule_flush()
 
     def _report_failure(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_connection_failure, peer))

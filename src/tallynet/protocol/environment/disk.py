@@ -40,6 +40,10 @@ class Disk:
         self._outstanding_callbacks: list[Callable[[], None]] = []
         self._is_sync_requested = False
 
+    @property
+    def has_batch(self) -> bool:
+        return self._is_sync_requested and self._outstanding is None
+
     def read_row(self, key: Key) -> bytes | None:
         for batch in (self._next, self._outstanding):
             if batch is not None and key in batch.rows:
@@ -73,7 +77,7 @@ class Disk:
             callback()
 
     def take_batch(self) -> WriteBatch | None:
-        if self._outstanding is not None or not self._is_sync_requested:
+        if not self.has_batch:
             return None
         self._outstanding, self._next = self._next, WriteBatch({}, {})
         self._outstanding_callbacks, self._next_callbacks = self._next_callbacks, []

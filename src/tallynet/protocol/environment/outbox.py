@@ -32,6 +32,12 @@ class PeerOutbox:
         self._connections: list[int] = []
         self._has_progress = False
 
+    @property
+    def has_effects(self) -> bool:
+        return bool(
+            self._messages or self._local_messages or self._connections or self._has_progress
+        )
+
     def send_message(self, peer: int, message: Message) -> None:
         if peer == self._own_index:
             self._local_messages.append(message)
