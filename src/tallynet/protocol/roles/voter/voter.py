@@ -120,9 +120,9 @@ class Voter:
 
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
-            # It lets the peer answer a repeated request without the closed set.
+            # It lets the peer answer a repeated request without the closed set. No answer waits
+            # for this row, so it joins the next commit.
             self._disk.write_row(Key(Table.ADMISSION, self._epoch.height), admission.vote_id)
-            self._disk.request_sync()
         self._is_answered, self.admitted_id = True, admission.vote_id
         if not admission.is_backup:
             reminder_time = self._clock.now + self._timing.reminder_interval_seconds
