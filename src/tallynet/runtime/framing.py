@@ -4,7 +4,10 @@ Noise limits a message to 65,535 bytes. A record of exactly that length is conti
 one, so a frame needs no header of its own, and its end is authenticated with its content.
 """
 
+import struct
+
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from noise.connection import NoiseConnection
 
 from tallynet.runtime.handshake import WireError
@@ -14,6 +17,7 @@ MAX_RECORD_BYTES = 65_535
 TAG_BYTES = 16
 MAX_CHUNK_BYTES = MAX_RECORD_BYTES - TAG_BYTES
 MAX_FRAME_BYTES = 48 * 2**20  # a message of 32 MiB, and others that are sent with it
+_NONCE = struct.Struct("<4xQ")  # Noise, section 12.3; it raises before a counter could repeat
 
 
 def encode_record(message: bytes) -> bytes:
@@ -23,12 +27,14 @@ def encode_record(message: bytes) -> bytes:
 class FrameCipher:
     """Both directions of one connection after its handshake."""
 
-    __slots__ = ("_chunks", "_decrypt", "_encrypt")
+    __slots__ = ("_chunks", "_received_count", "_receiving_key", "_sending_key", "_sent_count")
 
     def __init__(self, noise: NoiseConnection) -> None:
-        # The cipher states count the nonces. Keeping only them releases the rest of `noise`.
-        self._encrypt = noise.noise_protocol.cipher_state_encrypt.encrypt_with_ad
-        self._decrypt = noise.noise_protocol.cipher_state_decrypt.decrypt_with_ad
+        """Take over the keys of `noise`, which must not encrypt any transport message itself."""
+        # The library's cipher states add four Python calls to each record.
+        self._sending_key = ChaCha20Poly1305(noise.noise_protocol.cipher_state_encrypt.k)
+        self._receiving_key = ChaCha20Poly1305(noise.noise_protocol.cipher_state_decrypt.k)
+        self._sent_count = self._received_count = 0
         self._chunks: list[bytes] = []
 
     def count_incomplete_frame_bytes(self) -> int:
@@ -37,18 +43,19 @@ class FrameCipher:
     def encrypt_frame(self, frame: bytes) -> bytes:
         """Return the records of `frame`. They must be sent in the order of the calls."""
         if len(frame) < MAX_CHUNK_BYTES:
-            return encode_record(self._encrypt(None, frame))
+            return self._encrypt_record(frame)
         return b"".join(
-            encode_record(self._encrypt(None, frame[offset : offset + MAX_CHUNK_BYTES]))
+            self._encrypt_record(frame[offset : offset + MAX_CHUNK_BYTES])
             for offset in range(0, len(frame) + 1, MAX_CHUNK_BYTES)
         )
 
     def decrypt_record(self, message: bytes) -> bytes | None:
         """Return the frame that the Noise message `message` completes, if any."""
         try:
-            chunk: bytes = self._decrypt(None, message)
+            chunk = self._receiving_key.decrypt(_NONCE.pack(self._received_count), message, None)
         except InvalidTag:
             raise WireError("a record failed authentication") from None
+        self._received_count += 1
         if len(chunk) < MAX_CHUNK_BYTES and not self._chunks:
             return chunk
         if len(self._chunks) * MAX_CHUNK_BYTES + len(chunk) > MAX_FRAME_BYTES:
@@ -59,3 +66,8 @@ class FrameCipher:
         frame = b"".join(self._chunks)
         self._chunks.clear()
         return frame
+
+    def _encrypt_record(self, chunk: bytes) -> bytes:
+        nonce = _NONCE.pack(self._sent_count)
+        self._sent_count += 1
+        return encode_record(self._sending_key.encrypt(nonce, chunk, None))
