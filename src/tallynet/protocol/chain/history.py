@@ -19,6 +19,7 @@ from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_ra
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
 CACHED_TAG_COUNT = 8
+CACHED_DECISION_COUNT = 4  # the last ones, and the one that started the placement
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,7 @@ class History:
         self._removal_heights: dict[int, int] = {}  # by removed peer
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
+        self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
         while (decision := self.read_decision(self.height)) is not None:
             self._index_decision(decision)
         self.epoch = self.build_epoch(self.height)
@@ -80,11 +82,6 @@ class History:
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
         return None if row is None else Decision.decode_record(row)
-
-    def get_decision(self, height: int) -> Decision:
-        decision = self.read_decision(height)
-        assert decision is not None, f"height {height} is not decided"
-        return decision
 
     def get_final(self, round_number: int) -> tuple[Decision, Final]:
         decision = self.get_decision(self.get_last_height(round_number))
@@ -132,6 +129,11 @@ class History:
         )
         graph = build_task_graph(settings, layout)
         return Epoch(*position, registry, layout, graph, placement_height)
+
+    def _load_decision(self, height: int) -> Decision:
+        decision = self.read_decision(height)
+        assert decision is not None, f"height {height} is not decided"
+        return decision
 
     def _compute_chain_tag(self, height: int) -> int:
         """Return what names the chain below `height`, which must not be above this peer's."""

@@ -46,6 +46,23 @@ class CellState:
         return added
 
 
+class CellStateCache:
+    """The state of a log that mostly grows, so that each entry is decoded once."""
+
+    def __init__(self) -> None:
+        self._entries: tuple[bytes, ...] = ()
+        self._state = CellState()
+
+    def compute_state(self, entries: tuple[bytes, ...]) -> CellState:
+        """A later call with further entries updates the result in place."""
+        if entries[: len(self._entries)] != self._entries:
+            self._entries, self._state = (), CellState()
+        for entry in entries[len(self._entries) :]:
+            self._state.apply_entry(entry)
+        self._entries = entries
+        return self._state
+
+
 def check_entries(entries: Iterable[bytes], voters: PeerSet) -> None:
     """Raise `RemoteProtocolError` unless `entries`, from another peer, admit only `voters`."""
     for encoded_entry in entries:

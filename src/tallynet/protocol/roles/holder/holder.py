@@ -20,7 +20,7 @@ from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import (
     CellEntry,
-    CellState,
+    CellStateCache,
     check_entries,
     compute_closed_set_checksum,
     compute_entry_hash,
@@ -58,6 +58,7 @@ class Holder:
         self._store = store
         self._runner = state.runner
         self._acceptor = acceptor
+        self._states = CellStateCache()
         self._reporter = ReceiptReporter(environment, disk, cell, store)
         self._standby = SliceStandby(environment, detector, cell, store, state)
         self._counting_time = math.inf  # when to count the slices that are here
@@ -97,7 +98,7 @@ class Holder:
         self._store.save_fragments()  # they share the acceptor's fsync
         self._acceptor.handle_request(request, send_reply)
         if (log := self._acceptor.state.log) is not previous_log:
-            admissions = CellState(log.entries).admissions
+            admissions = self._states.compute_state(log.entries).admissions
             self._reporter.discard_votes(admissions)
             self._standby.set_admissions(admissions)
         self._report_last_votes()
@@ -106,7 +107,7 @@ class Holder:
         log = self._acceptor.state.log
         # A log of the committing ballot or of a later one starts with the committed entries.
         if log.ballot >= message.ballot and len(log.entries) >= message.length:
-            state = CellState(log.entries[: message.length])
+            state = self._states.compute_state(log.entries[: message.length])
             if state.is_closed:
                 self._store.add_closed_set(self._cell.index, state.admissions)
         else:
@@ -117,7 +118,8 @@ class Holder:
 
         The attempt has ended, so `store` replaces this holder's own.
         """
-        state, cell_index = CellState(self._acceptor.state.log.entries), self._cell.index
+        state = self._states.compute_state(self._acceptor.state.log.entries)
+        cell_index = self._cell.index
         if (
             state.is_closed
             and compute_closed_set_checksum(state.admissions)
