@@ -14,6 +14,7 @@ from tests.simulation.support import (
     count_sent_messages,
     run_round,
     start_network,
+    start_peers,
     submit_votes,
 )
 
@@ -40,13 +41,13 @@ def find_role_owner(epoch, role, voter):
     }[role]
 
 
-def finish_round(simulation, lost_peer, last_voters):
+def finish_round(simulation, lost_peers, last_voters):
     """Return the seconds from the loss until every other peer has the round."""
-    simulation.cut_off_peers([lost_peer])
+    simulation.cut_off_peers(lost_peers)
     start_time = simulation.scheduler.now
     submit_votes(simulation, last_voters)
     assert len(simulation.wait_for_round(2, TIMEOUT_SECONDS).counted) == PEER_COUNT
-    simulation.wait_for_catch_up(set(range(PEER_COUNT)) - {lost_peer}, TIMEOUT_SECONDS)
+    simulation.wait_for_catch_up(set(range(PEER_COUNT)) - set(lost_peers), TIMEOUT_SECONDS)
     return simulation.scheduler.now - start_time
 
 
@@ -56,7 +57,7 @@ def test_standby_replaces_a_silent_peer_before_it_times_out(role):
     lost_peer = find_role_owner(simulation.chain.epoch, role, LAST_VOTER)
     admit_votes(simulation, range(LAST_VOTER))
 
-    assert finish_round(simulation, lost_peer, [LAST_VOTER]) < FIXED_RATES.ping_timeout_seconds
+    assert finish_round(simulation, [lost_peer], [LAST_VOTER]) < FIXED_RATES.ping_timeout_seconds
 
 
 def test_holder_that_has_just_heard_the_lost_leader_turns_to_the_standby():
@@ -67,7 +68,61 @@ def test_holder_that_has_just_heard_the_lost_leader_turns_to_the_standby():
     voter = [holder for holder in cell.holders if holder not in (leader, standby)][-1]
     admit_votes(simulation, set(range(PEER_COUNT)) - {voter})
 
-    assert finish_round(simulation, leader, [voter]) < FIXED_RATES.ping_timeout_seconds
+    assert finish_round(simulation, [leader], [voter]) < FIXED_RATES.ping_timeout_seconds
+
+
+def test_voter_skips_a_silent_delegate_and_its_silent_standby():
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(LAST_VOTER)
+    delegates = list(iterate_delegates(epoch.layout, cell, epoch.height, LAST_VOTER))[:2]
+    admit_votes(simulation, range(LAST_VOTER))
+
+    assert finish_round(simulation, delegates, [LAST_VOTER]) < FIXED_RATES.ping_timeout_seconds
+
+
+def test_voter_with_two_silent_relay_parents_gets_the_decision_from_its_delegate():
+    simulation = start_second_round()
+    layout = simulation.chain.epoch.layout
+    parent = layout.ranked[layout.get_parent_node(layout.get_node(LAST_VOTER))]
+    parents = [parent, *layout.list_standby_parents(LAST_VOTER)]
+    admit_votes(simulation, range(LAST_VOTER))
+    simulation.cut_off_peers(parents)
+    submit_votes(simulation, [LAST_VOTER])
+    simulation.wait_for_round(2, TIMEOUT_SECONDS)
+
+    simulation.wait_for_catch_up([LAST_VOTER], FIXED_RATES.ping_interval_seconds)
+
+
+@pytest.mark.parametrize("first_lost_rank", [0, 1])
+def test_third_leader_waits_only_for_outbound_only_voters_that_run(first_lost_rank):
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(LAST_VOTER)
+    leaders = cell.list_connected_leaders(epoch.height)
+    lost_voter = max(voter for voter in cell.voters if voter != LAST_VOTER)
+    admit_votes(simulation, set(range(LAST_VOTER)) - {lost_voter})
+    simulation.cut_off_peers([lost_voter])
+    for rank in (first_lost_rank, 1 - first_lost_rank):
+        simulation.cut_off_peers([leaders[rank]])
+        simulation.scheduler.advance_time(2 * FIXED_RATES.dial_timeout_seconds + 1)
+    submit_votes(simulation, [LAST_VOTER])
+    final_round = simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)
+
+    assert set(final_round.counted) == set(range(PEER_COUNT)) - {lost_voter}
+    assert not simulation.count_marks()[Mark.STRAGGLER_TIMEOUT_EXPIRED]
+
+
+def test_restarted_peer_is_ready_before_a_silent_peer_times_out():
+    simulation = start_second_round()
+    *_, silent_peer, first_peer, second_peer = simulation.chain.epoch.layout.ranked[:40]
+    simulation.cut_off_peers([silent_peer])
+    for peer in (first_peer, second_peer):  # the first one's poll still waits for the silent peer
+        simulation.stop_peers([peer])
+        start_time = simulation.scheduler.now
+        start_peers(simulation, [peer])
+
+        assert simulation.scheduler.now - start_time < FIXED_RATES.ping_interval_seconds
 
 
 def test_round_without_faults_has_no_hedge():

@@ -205,6 +205,11 @@ class Attempt:
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
+    def list_decision_recipients(self) -> list[int]:
+        """A delegate also tells its voters, in case both of their relay parents are lost."""
+        peers = [*self.relay.list_downstream_peers(), *self._disperser.voters]
+        return [peer for peer in dict.fromkeys(peers) if peer != self._index]
+
     def check_timeouts(self) -> None:
         if self.is_ready:
             self.voter.check_timeouts()
@@ -285,9 +290,11 @@ class Attempt:
         if view.status is not None:
             self.round_status = view.status
         if view.absent is not None:
-            self._set_absent_peers(view.absent & self.cell.voters)
+            self._set_absent_peers(sender, view.absent & self.cell.voters)
 
-    def _set_absent_peers(self, absent: PeerSet) -> None:
+    def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
+        self._connected_leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
+        self.cell_leader.handle_view(leader, absent)
         self._detector.adopt_suspicions(absent)
         self.voter.set_absent_peers(absent)
         self._disperser.set_absent_peers(absent)

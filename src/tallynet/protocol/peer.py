@@ -344,7 +344,7 @@ class Peer:
             decided = Decided(
                 self._history.height + 1, decisions[0].compute_hash(), ended.relay.tail_count
             )
-            for peer in ended.relay.list_downstream_peers():
+            for peer in ended.list_decision_recipients():
                 self._outbox.send_message(peer, decided)
         self._height_states.unload_height(self._history.height)
         first_retained_round = history.first_retained_round

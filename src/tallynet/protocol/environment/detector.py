@@ -26,8 +26,8 @@ from tallynet.protocol.messages.links import Ping, Pong
 LOOKAHEAD_COUNT = 3
 # Failures arrive in bursts; one check handles all that arrive within this many seconds.
 REACTION_DELAY_SECONDS = 0.02
-# The budget for hedges: this many watched peers may be silent, and one more for each so many.
-# More silence than that means an overload or a partition, which redundant work would make worse.
+# The budget for hedges: this many watched peers may be overdue, and one more for each so many.
+# More new silence than that means an overload or a partition, which hedges would make worse.
 MIN_HEDGE_COUNT = 3
 WATCHES_PER_HEDGE = 8
 # Probes slow down as a wait goes on: their interval is this share of its length.
@@ -121,8 +121,7 @@ class FailureDetector:
             self._ping_watched_peer(peer, watch)
         if not self._clock.check_deadline(watch.first_ping_time + timeout):
             return True
-        silent_count = len(self._overdue) + sum(other in self.suspected for other in self._watches)
-        if silent_count >= MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE:
+        if len(self._overdue) >= MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE:
             return True
         self._overdue.add(peer)
         self._outbox.count_mark(Mark.PEER_OVERDUE)

@@ -37,8 +37,6 @@ RELAY_SUBSTITUTE_COUNT = 8
 # A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
 FALLBACK_CANDIDATE_COUNT = 64
 SOURCE_ROTATION_SECONDS = 120
-# A slower standby needs half a second more to send its count, but each slice is a download of 3 V.
-MAX_STANDBY_SLICE_COUNT = 2
 ROOT_NODE = -1
 
 
@@ -97,22 +95,31 @@ class Cell:
     def get_first_leader(self, height: int) -> int:
         return next(self.iterate_leaders(height))
 
-    def list_connected_leaders(self, height: int) -> list[int]:
-        """Return the leader and its standby, to which every voter connects before it votes."""
-        return list(itertools.islice(self.iterate_leaders(height), 2))
+    def list_connected_leaders(self, height: int, absent: PeerSet = NO_PEERS) -> list[int]:
+        """Return the leader and its standby, and the absent candidates that may return to lead.
+
+        An outbound-only voter stays connected to them until its vote is admitted.
+        """
+        leaders, present_count = [], 0
+        for peer in self.iterate_leaders(height):
+            leaders.append(peer)
+            if (present_count := present_count + (peer not in absent)) == 2:
+                break
+        return leaders
 
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
         """Yield the fragment's holder, then each other holder.
 
-        A high-bandwidth parity holder is the standby of a slice, if there are enough. The next
-        steps are `slice_count` long, so that they differ between slices. They skip the leaders,
-        which receive enough.
+        If there are more high-bandwidth holders than slices, each is the standby of at most one
+        slice: a slower one needs half a second more to send its count. The next steps are
+        `slice_count` long, so that they differ between slices. They skip the leaders, which
+        receive enough.
         """
         holders, count = self.holders, len(self.holders)
         leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
-        positions, spare_count = [fragment_index], leaders.start - self.slice_count
-        if fragment_index < min(self.slice_count, MAX_STANDBY_SLICE_COUNT * spare_count):
-            positions.append(self.slice_count + fragment_index % spare_count)
+        positions = [fragment_index]
+        if fragment_index < self.slice_count < leaders.start:
+            positions.append((fragment_index + self.slice_count) % leaders.start)
         steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
         positions += [i % count for i in steps if i % count not in (*leaders, *positions)]
         yield from (holders[position] for position in positions)

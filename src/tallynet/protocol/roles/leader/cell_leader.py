@@ -77,7 +77,7 @@ class CellLeader:
         self._store = store
         self._router = router
         self._has_proposal = has_proposal
-        self._connected_leaders = cell.list_connected_leaders(epoch.height)
+        self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
         self._migrations = MigrationTracker(environment, detector, epoch, cell, self._tracker)
         self._log = CellReplicator(
@@ -110,7 +110,7 @@ class CellLeader:
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
-        if self._connected_leaders[0] == self._index:
+        if self._is_first_candidate:
             self._log.check_timeouts()
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
@@ -145,6 +145,9 @@ class CellLeader:
     def handle_log_reply(self, sender: int, reply: CellReply) -> None:
         self._log.handle_reply(sender, reply)
         self._propose_entry()
+
+    def handle_view(self, sender: int, absent: PeerSet) -> None:
+        self._presence.handle_view(sender, absent)
 
     def handle_carry_reply(self, sender: int, reply: CarryReply) -> None:
         self._migrations.handle_reply(sender, reply)
@@ -184,7 +187,7 @@ class CellLeader:
         if not self._is_leading:
             self._log.stop_leading()
             return
-        if not was_leading and self._connected_leaders[0] != self._index:
+        if not was_leading and not self._is_first_candidate:
             self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
             self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         self._lead_voting()
@@ -228,14 +231,14 @@ class CellLeader:
 
     def _probe_leader(self) -> None:
         """As the standby, ask for the role once the leader is overdue while votes arrive."""
-        leader, *standby = self._connected_leaders
-        if standby != [self._index] or self._is_leading or not self._store.fragments:
+        leaders = self._presence.present_leaders
+        if leaders[1:] != [self._index] or self._is_leading or not self._store.fragments:
             return
         if self._get_committed()[1]:  # its replies may now wait behind the labels
             return
         if (vote_count := len(self._store.fragments)) != self._leader_wait[0]:
             self._leader_wait = (vote_count, self._clock.now)
-        if not self._detector.probe_peer(leader, self._leader_wait[1]):
+        if not self._detector.probe_peer(leaders[0], self._leader_wait[1]):
             self._take_role()
 
     def _announce_progress(self) -> None:

@@ -1,7 +1,7 @@
 """The cell leader's knowledge of which voters are present, and of the votes that it expects.
 
 It shares that with those whom it concerns: holders, which choose standbys by it, and each voter
-whose delegate or first leader is absent.
+whose delegate or connected leader is absent.
 """
 
 import math
@@ -29,9 +29,9 @@ class VoterPresence:
         self._epoch = epoch
         self._cell = cell
         self._start_time = self._clock.now
+        self._index = environment.identity.index
         self._dial_deadline = math.inf  # by which every running outbound-only voter has dialled
-        if environment.identity.index in cell.list_connected_leaders(epoch.height):
-            self._dial_deadline = self._clock.now + self._timing.dial_timeout_seconds
+        self._set_connected_leaders(NO_PEERS)
         self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
         self._unlisted = cell.voters - epoch.layout.reachable  # by the last decision
         self._shared = self._unlisted
@@ -40,6 +40,11 @@ class VoterPresence:
     @property
     def has_view_changed(self) -> bool:
         return self._find_absent_voters() != self._shared
+
+    def handle_view(self, sender: int, absent: PeerSet) -> None:
+        """Only a connected leader can have told every voter whom to dial next."""
+        if sender in self._connected_leaders:
+            self._set_connected_leaders(absent)
 
     def watch_voters(self, missing: PeerSet, is_stalled: bool) -> None:
         """Ping the voters without a vote only when the round may be waiting for them."""
@@ -60,9 +65,9 @@ class VoterPresence:
             self._send_view(holder, absent, self._unlisted)
         if (lost := absent & cell.rule.members) or self._views:
             delegates = get_delegates(epoch.layout, cell, epoch.height)
-            leader = cell.get_first_leader(epoch.height)
+            leaders = cell.list_connected_leaders(epoch.height, absent)
             for voter in cell.voters - cell.rule.members - admitted - absent:
-                peers = [peer for peer in (leader, delegates.get(voter, voter)) if peer in lost]
+                peers = [peer for peer in (*leaders, delegates.get(voter, voter)) if peer in lost]
                 self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
 
     def report_unreachable_voters(self) -> PeerSet:
@@ -97,6 +102,13 @@ class VoterPresence:
             members[voter].accepts_inbound and detector.has_failed_since(voter, voting_time)
             for voter in missing
         )
+
+    def _set_connected_leaders(self, absent: PeerSet) -> None:
+        self._connected_leaders = self._cell.list_connected_leaders(self._epoch.height, absent)
+        # The first of these leads, and the second is its standby.
+        self.present_leaders = [peer for peer in self._connected_leaders if peer not in absent]
+        deadline = min(self._dial_deadline, self._clock.now + self._timing.dial_timeout_seconds)
+        self._dial_deadline = deadline if self._index in self._connected_leaders else math.inf
 
     def _find_absent_voters(self) -> PeerSet:
         detector = self._detector

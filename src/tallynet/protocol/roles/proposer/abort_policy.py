@@ -6,7 +6,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.records.decision import Abort, Bootstrap
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
@@ -40,6 +40,17 @@ class AbortPolicy:
     def is_waiting(self) -> bool:
         """Whether a timeout is running, during which polls must keep finding a quorum."""
         return self._stable_time < math.inf
+
+    @property
+    def needs_complete_poll(self) -> bool:
+        """Whether some decision depends on which peers are reachable, beyond a quorum."""
+        return (
+            self._epoch.height == BOOTSTRAP_HEIGHT
+            or self.is_waiting
+            or bool(self._changes)
+            or self._prover.has_untolerated_peers
+            or self._supervisor.find_abort_cause() is not None
+        )
 
     def reset_timeout(self) -> None:
         self._stable_time = math.inf

@@ -25,6 +25,10 @@ class FreshnessProver:
     def has_work(self) -> bool:
         return bool(self.requests or self.confirmed or self.is_renewing)
 
+    @property
+    def has_untolerated_peers(self) -> bool:
+        return self.wiped != self._tolerated
+
     def handle_poll_start(self) -> None:
         self._polled_number = self.requests.last_number
 

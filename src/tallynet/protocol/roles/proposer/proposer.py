@@ -142,7 +142,9 @@ class Proposer:
         poll_age = self._clock.now - self._ballots.start_time
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
-        return self._is_poll_complete and not self._leader.entries and is_due
+        # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
+        is_settled = self._is_poll_complete or not self._policy.needs_complete_poll
+        return is_settled and not self._leader.entries and is_due
 
     def _start_poll(self) -> None:
         state = self._acceptor.state

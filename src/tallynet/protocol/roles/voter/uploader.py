@@ -63,6 +63,9 @@ class Uploader:
         is_hedged = self._upload_count <= 1 and is_replicated(max(map(len, slices)), len(slices))
         candidates = self._iterate_delegates(is_worth_batching(slices))
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
+        if is_hedged and not self._upload_count and delegate != self._index:
+            # A later probe of the standby would wait behind the upload.
+            self._detector.select_peer(candidates, self._upload_time)
         assert delegate is not None  # the last candidate is this peer
         if delegate == self._delegate:
             return

@@ -119,6 +119,11 @@ class Disperser:
             and self._clock.now >= self._idle_time
         )
 
+    @property
+    def voters(self) -> list[int]:
+        """Those whose votes this peer has dispersed."""
+        return list(self._dispersals)
+
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
 

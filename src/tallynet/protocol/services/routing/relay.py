@@ -21,7 +21,11 @@ from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayReques
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.replication.acceptors import FleetAcceptor
-from tallynet.protocol.services.routing.chunked_request import ChunkedRequest, compute_chunk_wait
+from tallynet.protocol.services.routing.chunked_request import (
+    CHEAP_CHUNK_COUNT,
+    ChunkedRequest,
+    compute_chunk_wait,
+)
 
 # How long a node waits for the rest of its subtree before it passes on the replies that it has.
 PARTIAL_REPLY_DELAY_SECONDS = 0.04
@@ -119,8 +123,7 @@ class Relay:
         for broadcast in self._broadcasts.values():
             servers |= broadcast.servers
         standby_children = () if own_node is None else self._layout.list_standby_children(own_node)
-        peers = [*servers.values(), *(self._layout.ranked[child] for child in standby_children)]
-        return [peer for peer in dict.fromkeys(peers) if peer != self._index]
+        return [*servers.values(), *(self._layout.ranked[child] for child in standby_children)]
 
     def has_proposal(self) -> bool:
         """Return whether at least the start of a proposal has arrived."""
@@ -338,9 +341,9 @@ class Relay:
                 self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
 
     def _select_server(self, broadcast: _Broadcast, child: int) -> int | None:
-        """Probe the server of a large subtree, which the quorum may need, until it has answered.
+        """Probe the server of a subtree until it has answered; later probes wait behind chunks.
 
-        Later probes would wait behind the chunks.
+        A large proposal is hedged only for the top level, whose subtrees the quorum may need.
         """
         if child in broadcast.bypassed_nodes:
             return self._index
@@ -348,8 +351,11 @@ class Relay:
         candidates = layout.iterate_node_candidates(child)
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
             return self._detector.select_peer(itertools.chain([server], candidates))
-        is_large = broadcast.node == ROOT_NODE and bool(layout.get_child_nodes(child))
-        return self._detector.select_peer(candidates, broadcast.start_time if is_large else None)
+        is_urgent = broadcast.node == ROOT_NODE or (
+            broadcast.is_accept and broadcast.chunks.tail_count <= CHEAP_CHUNK_COUNT
+        )
+        is_probed = is_urgent and bool(layout.get_child_nodes(child))
+        return self._detector.select_peer(candidates, broadcast.start_time if is_probed else None)
 
     def _send_chunks(self, broadcast: _Broadcast, child: int, server: int, start: int) -> None:
         if child in broadcast.withheld_nodes:
