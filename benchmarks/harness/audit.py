@@ -4,12 +4,13 @@ import asyncio
 import functools
 import itertools
 import random
+import subprocess
 from collections.abc import Callable, Collection, Coroutine
 
-from benchmarks.harness.checks.tallies import is_fully_checked
+from benchmarks.harness.checks.tallies import is_fully_checked, list_round_reads
 from benchmarks.harness.client import LONG_POLL_SECONDS, Client
 from benchmarks.harness.history import MALFORMED
-from benchmarks.harness.logs import record_log_errors
+from benchmarks.harness.logs import record_log_findings
 from benchmarks.harness.processes import Processes
 from benchmarks.harness.recorder import Host
 from benchmarks.harness.rounds import Round
@@ -49,12 +50,20 @@ class Auditor:
         await self._processes.retry_until(peer, send_request)
         return status["last_final_round"]
 
-    def list_round_reads(self, current: Round, peers: Collection[int]) -> list[Read]:
+    def plan_record_reads(self, current: Round, peers: Collection[int]) -> list[Read]:
         position = (self._host_index - SAMPLE_SIZE * current.number) % self._host_count
         if self._is_sampling and position < SAMPLE_SIZE and current.labels:
             self._client.recorder.save_labels(current.labels)
         readers = self._select_readers(peers)
         return [self._client.send_request(peer, "record", current.number) for peer in readers]
+
+    async def read_final(self, peer: int, operation: str, number: int, **query: float) -> None:
+        async def send_request() -> bool:
+            reply = await self._client.send_request(peer, operation, number, **query)
+            is_final = reply.status == 200 and "state" not in reply.body
+            return is_final or reply.status in (410, MALFORMED)
+
+        await self._processes.retry_until(peer, send_request)
 
     async def read_identifiers(self, round_number: int, peer: int) -> None:
         await self._read_tally(peer, round_number, 0, IDENTIFIER_ROW_COUNT)
@@ -76,8 +85,8 @@ class Auditor:
 
         async def read_peer(peer: int) -> None:
             await self.wait_until_ready(peer, last_round)
-            for number, operation in itertools.product(rounds, ("labels", "record")):
-                await self._read_final(peer, operation, number, timeout=LONG_POLL_SECONDS)
+            for number, operation in itertools.product(rounds, list_round_reads(self._workload)):
+                await self.read_final(peer, operation, number, timeout=LONG_POLL_SECONDS)
 
         async def read_tallies(number: int) -> None:
             await asyncio.gather(*(self._read_tally(p, number, *r) for p, *r in tallies[number]))
@@ -95,7 +104,7 @@ class Auditor:
                 break
         for peer in processes.peers.keys() & self._workload.list_peers("remove"):
             await self._client.send_request(peer, "status")
-        await asyncio.to_thread(record_log_errors, processes, recorder)
+        await asyncio.to_thread(record_log_findings, processes, recorder)
         if self._workload.extra_request_rate and peers and last_round:
             directories = [processes.entries[peer].directory for peer in peers]
             command = processes.executable, "audit", *directories, "--round", str(last_round)
@@ -122,12 +131,21 @@ class Auditor:
 
     async def _read_tally(self, peer: int, round_number: int, start: int, stop: int) -> None:
         query = {"start": start, "stop": stop, "timeout": TALLY_TIMEOUT_SECONDS}
-        await self._read_final(peer, "tally", round_number, **query)
+        if self._workload.minimum_label_votes > 1:
+            other_peer = (peer + 1) % self._workload.peer_count
+            query["permission"], *invalid_permissions = await asyncio.gather(
+                self._sign_permission(round_number, peer),
+                self._sign_permission(round_number, other_peer),
+                self._sign_permission(round_number + 1, peer),
+            )
+        await self.read_final(peer, "tally", round_number, **query)
+        if query.pop("permission", None):  # the peer has these rows now, and must still refuse them
+            await self._client.send_request(peer, "tally_without_permission", round_number, **query)
+            for permission in invalid_permissions:
+                operation, query["permission"] = "tally_with_other_permission", permission
+                await self._client.send_request(peer, operation, round_number, **query)
 
-    async def _read_final(self, peer: int, operation: str, number: int, **query: float) -> None:
-        async def send_request() -> bool:
-            reply = await self._client.send_request(peer, operation, number, **query)
-            is_final = reply.status == 200 and "state" not in reply.body
-            return is_final or reply.status in (410, MALFORMED)
-
-        await self._processes.retry_until(peer, send_request)
+    async def _sign_permission(self, round_number: int, peer: int) -> str:
+        arguments = "round", "permit", self._processes.cluster_directory, round_number, peer
+        command = [self._processes.executable, *map(str, arguments)]
+        return (await asyncio.to_thread(subprocess.check_output, command, text=True)).strip()

@@ -27,7 +27,9 @@ PATHS = {
     "vote": "/v1/rounds/{}/vote",
     "record": "/v1/rounds/{}",
     "labels": "/v1/rounds/{}/labels",
+    "exponents": "/v1/rounds/{}/count-exponents",
     "tally": "/v1/rounds/{}/tally",
+    "membership": "/v1/membership",
 }
 RESPONSE_MARGIN_SECONDS = 60  # beyond the `timeout` parameter of a request
 LONG_POLL_SECONDS = 30
@@ -50,6 +52,9 @@ class _Status(msgspec.Struct):
     proposer: int | None
     progress: _Progress
     storage_error: str | None
+    attempt: int
+    height: int
+    key_sequence: int | msgspec.UnsetType = msgspec.UNSET  # 0.1.0 has none
 
 
 class _FinalRecord(msgspec.Struct):
@@ -97,10 +102,15 @@ class Client:
         round_number: int = 0,
         *,
         vote: Vote | None = None,
+        document: dict | None = None,
         token: str | None = None,
         **query: float | str,
     ) -> Reply:
-        """A request that is cancelled is recorded too."""
+        """A request that is cancelled is recorded too. `document` is the body of a POST.
+
+        `operation` is a key of `PATHS`, optionally with a suffix that begins with an underscore.
+        """
+        path = PATHS["membership" if document else operation.partition("_")[0]]
         entry, recorder, key = self._peers[peer], self.recorder, object()
         rows = {name: int(query[name]) for name in ("start", "stop") if name in query}
         exchange = Exchange(peer, operation, round_number, recorder.get_time(), **rows)
@@ -111,10 +121,11 @@ class Client:
         timeout = float(query.get("timeout", 0)) + RESPONSE_MARGIN_SECONDS
         try:
             async with self._session.request(
-                "GET" if vote is None else "PUT",
-                entry.api_url + PATHS["vote" if vote else operation].format(round_number),
+                "PUT" if vote else "POST" if document else "GET",
+                entry.api_url + path.format(round_number),
                 params=query,
                 data=vote and vote.content,
+                json=document,
                 headers={"Authorization": f"Bearer {token or entry.api_token}"},
                 timeout=aiohttp.ClientTimeout(timeout),
                 trace_request_ctx={"exchange": exchange},
@@ -134,7 +145,7 @@ class Client:
     def _is_redundant(self, exchange: Exchange) -> bool:
         """Metrics are recorded as usage, and a peer that catches up is polled many times."""
         if exchange.operation == "status" and exchange.status == 200:
-            summary = exchange.body | {"progress": None, "proposer": None}
+            summary = exchange.body | dict.fromkeys(("progress", "proposer", "attempt", "height"))
             previous, self._statuses[exchange.peer] = self._statuses.get(exchange.peer), summary
             return (
                 summary == previous
@@ -164,7 +175,7 @@ def summarize_body(exchange: Exchange, content: bytes) -> dict:
     if exchange.status != 200:
         return {"code": json.loads(content)["error"]["code"]}
     match exchange.operation:
-        case "labels" | "genesis":
+        case "labels" | "exponents" | "genesis":
             return {"digest": hashlib.sha256(content).hexdigest()}
         case "decision":
             _, previous_hash, *_ = msgspec.msgpack.decode(content)
@@ -177,10 +188,10 @@ def summarize_body(exchange: Exchange, content: bytes) -> dict:
             return record
         case "tally":
             return summarize_tally(scipy.sparse.load_npz(io.BytesIO(content)), exchange.start)
-        case "metrics":
-            return {}
-    fields = _Status if exchange.operation == "status" else _Acknowledgement
-    return msgspec.to_builtins(msgspec.json.decode(content, type=fields))
+        case "status" | "vote":
+            fields = _Status if exchange.operation == "status" else _Acknowledgement
+            return msgspec.to_builtins(msgspec.json.decode(content, type=fields))
+    return {}
 
 
 def summarize_tally(matrix: scipy.sparse.spmatrix, first_row: int) -> dict:

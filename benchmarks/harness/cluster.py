@@ -2,13 +2,14 @@
 
 import csv
 import json
+import re
 import subprocess
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.harness.emulator import format_host
-from benchmarks.harness.workload import Workload
+from benchmarks.harness.workload import LATE_START_ACTIONS, Workload
 
 # The options of `cluster init` whose names differ from those in the genesis.
 INIT_OPTIONS = {
@@ -18,6 +19,9 @@ INIT_OPTIONS = {
     "straggler_timeout_seconds": "straggler-timeout",
     "retained_round_count": "retained-rounds",
 }
+# Files in the cluster directory of a workload with `change_keys`.
+ENROLLMENT_ORDERS, ROTATION_ORDERS = "enrollment-orders.json", "rotation-orders.json"
+VOID_REMOVAL = "void-removal.json"
 
 
 @dataclass(frozen=True)
@@ -73,11 +77,12 @@ def collect_settings(workload: Workload) -> dict[str, float]:
 def create_cluster(
     executable: str, directory: Path, workload: Workload, addresses: Addresses
 ) -> None:
-    def run_command(*arguments: object) -> None:
-        subprocess.run([executable, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
+    def run_command(*arguments: object) -> str:
+        return subprocess.check_output([executable, *map(str, arguments)], text=True)
 
     rows = [addresses.build_roster_row(workload, peer) for peer in range(workload.peer_count)]
-    joining_peers, roster_path = workload.list_peers("join"), directory.with_name("roster.csv")
+    joining_peers = workload.list_peers(*LATE_START_ACTIONS)
+    roster_path, signer_directory = directory.with_name("roster.csv"), directory
     with roster_path.open("w") as file:
         writer = csv.DictWriter(file, list(rows[0]))
         writer.writeheader()
@@ -91,14 +96,23 @@ def create_cluster(
 
         options += build_task(workload).format_init_options().split()
     run_command("cluster", "init", directory, "--roster", roster_path, *options)
+    if has_key_orders := bool(workload.list_peers("change_keys")):
+        signer_directory = directory.with_name("enroller")
+        options = ["--capacity", len(joining_peers), "--output", directory / ENROLLMENT_ORDERS]
+        output = run_command("keys", "add", directory, signer_directory, *options)
+        key_id = re.search(r"enrollment key (\w+)", output)[1]
     for peer in joining_peers:  # in order, because the operator issues consecutive indices
         peer_directory, row = get_peer_directory(directory, peer), rows[peer]
         options = ["--outbound-only"] * row.pop("outbound_only")
         options += [f"--{name.replace('_', '-')}={value}" for name, value in row.items()]
         request, certificate = peer_directory / "request.json", peer_directory / "certificate.json"
         run_command("membership", "request", peer_directory, *options)
-        run_command("membership", "sign", directory, request, "--output", certificate)
+        run_command("membership", "sign", signer_directory, request, "--output", certificate)
         run_command("membership", "install", peer_directory, certificate)
+    if has_key_orders:
+        run_command("membership", "revoke", directory, 0, "--output", directory / VOID_REMOVAL)
+        run_command("keys", "revoke", directory, key_id, "--output", directory / ROTATION_ORDERS)
+        run_command("keys", "rotate", directory, "--output", directory / ROTATION_ORDERS)
     for peer in workload.list_peers("remove"):
         removal_path = get_peer_directory(directory, peer) / "removal.json"
         run_command("membership", "revoke", directory, peer, "--output", removal_path)

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.harness.cluster import Addresses, collect_settings, get_peer_directory
-from benchmarks.harness.workload import Workload
+from benchmarks.harness.workload import LATE_START_ACTIONS, Workload
 from tallynet.cluster.creation import build_member, build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.protocol.genesis import Genesis, Settings
@@ -26,9 +26,12 @@ NO_OPERATOR_KEY = bytes.fromhex("acae8b95277ea2dd9406b3623768bd04ef7191f21c887df
 def derive_cluster(
     secret: str, directory: Path, workload: Workload, addresses: Addresses, peers: Sequence[int]
 ) -> None:
-    """The network has no operator, so no peer can join or be removed."""
-    if workload.learner_peers or workload.list_peers("join") or workload.list_peers("remove"):
-        raise ValueError("learners, joins and removals need a cluster from --prepare, not --secret")
+    """The network has no operator, so nothing can be signed."""
+    has_changes = workload.list_peers(*LATE_START_ACTIONS, "remove")
+    if workload.learner_peers or has_changes or workload.minimum_label_votes > 1:
+        raise SystemExit(
+            "learners, membership changes and tally permissions need --prepare, not --secret"
+        )
     indices = range(workload.peer_count)
     keys = [hmac.digest(secret.encode(), b"%d" % index, "sha256") for index in indices]
     rows = (addresses.build_roster_row(workload, index) for index in indices)

@@ -20,7 +20,7 @@ from benchmarks.harness.recorder import Host
 from benchmarks.harness.rounds import Round
 from benchmarks.harness.usage import UsageMeter
 from benchmarks.harness.variants import REPLACEMENT
-from benchmarks.harness.workload import Fault, Workload
+from benchmarks.harness.workload import DISK_ACTIONS, Fault, Workload
 
 SETTLE_SECONDS = 2.0
 IDLE_WINDOW_SECONDS = 5.0
@@ -131,7 +131,7 @@ class Driver:
         print(
             f"round {number}: {'' if is_final else 'not '}final, {seconds:.1f} s", file=sys.stderr
         )
-        reads = self._auditor.list_round_reads(current, unaffected)
+        reads = self._auditor.plan_record_reads(current, unaffected)
         await self._run_all(reads, PROBE_TIMEOUT_SECONDS)
         if current.has_other_variants and unaffected:  # the tally may expire before the end
             self._start_task(self._auditor.read_identifiers(number, min(unaffected)))
@@ -170,10 +170,10 @@ class Driver:
     def _resubmit_after_fault(self, fault: Fault, peer: int) -> None:
         """Repeat the vote of `peer` in the fault's round and in the current one, if it was due.
 
-        After every second wipe or rollback, the vector is a different one.
+        After every second fault of a disk, the vector is a different one.
         """
         is_restart = fault.action not in ("pause", "partition")
-        is_replaced = fault.action in ("wipe", "rollback") and next(self._replacement_choices)
+        is_replaced = fault.action in DISK_ACTIONS and next(self._replacement_choices)
         for current in map(self._rounds.__getitem__, {fault.round_number, max(self._rounds)}):
             if peer in current.variants:
                 if is_replaced:

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.harness.variants import SCHEDULED, VARIANT_COUNT
-from benchmarks.harness.workload import Workload, compute_quorum, get_own_cohort
+from benchmarks.harness.workload import LATE_START_ACTIONS, Workload, compute_quorum, get_own_cohort
 from benchmarks.workloads import load_workload
 
 Event = dict[str, Any]
@@ -64,7 +64,8 @@ class Exchange(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     def get_final_round(self) -> int:
         """Return the round that the reply shows to be final, or 0."""
-        if self.status != 200 or self.operation not in ("status", "record", "labels", "tally"):
+        operations = "status", "record", "labels", "exponents", "tally"
+        if self.status != 200 or self.operation not in operations:
             return 0
         if self.operation == "status":
             return self.body["last_final_round"]
@@ -100,11 +101,12 @@ class History:
 
     @cached_property
     def first_peers(self) -> set[int]:
-        return set(range(self.workload.peer_count)).difference(self.workload.list_peers("join"))
+        late_peers = self.workload.list_peers(*LATE_START_ACTIONS)
+        return set(range(self.workload.peer_count)).difference(late_peers)
 
     @cached_property
     def _changing_peers(self) -> list[int]:
-        return self.workload.list_peers("join") + self.workload.list_peers("remove")
+        return self.workload.list_peers(*LATE_START_ACTIONS, "remove")
 
     def get_registered_peers(self, round_number: int) -> set[int]:
         """A round without a final record has the peers of the last record, or the first peers."""
@@ -142,6 +144,16 @@ class History:
             if round_number := exchange.get_final_round():
                 times[round_number] = min(times.get(round_number, math.inf), exchange.reply_time)
         return dict(sorted(times.items()))
+
+    @cached_property
+    def attempt_times(self) -> dict[tuple[int, int], float]:
+        """By round and attempt, the time of the first reply that showed it as open."""
+        times: dict[tuple[int, int], float] = {}
+        for reply in self.select_replies("vote") + self.select_replies("status"):
+            number = reply.round or reply.body["last_final_round"] + 1
+            key = number, reply.body.get("attempt")
+            times[key] = min(times.get(key, math.inf), reply.reply_time)
+        return times
 
     @cached_property
     def submissions(self) -> dict[tuple[int, int], list[Exchange]]:
@@ -190,6 +202,18 @@ class History:
 
     def list_faults(self, start: float, stop: float) -> list[FaultInterval]:
         return [f for f in self.faults if f.begin_time <= stop and start <= f.end_time]
+
+    def is_down(self, peer: int, start: float, stop: float) -> bool:
+        """Return whether `peer` has no process in the whole interval."""
+        return any(f.begin_time <= start and stop <= f.end_time for f in self._downtimes[peer])
+
+    @cached_property
+    def _downtimes(self) -> defaultdict[int, list[FaultInterval]]:
+        downtimes = defaultdict(list)
+        for fault in self.faults:
+            if fault.kind == "down":
+                downtimes[fault.peer].append(fault)
+        return downtimes
 
     def find_healthy_peers(self, kinds: tuple[str, ...], start: float, stop: float) -> set[int]:
         """Return the peers that have no fault of `kinds` that lasts for the whole interval."""

@@ -10,15 +10,25 @@ from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from random import Random
 
 from benchmarks.harness.client import Client
+from benchmarks.harness.disk_damage import DAMAGE_FUNCTIONS
 from benchmarks.harness.emulator import EmulatedNetwork
+from benchmarks.harness.key_changes import change_keys
 from benchmarks.harness.processes import Processes
-from benchmarks.harness.workload import Fault, Workload, get_own_cohort
+from benchmarks.harness.workload import (
+    DISK_ACTIONS,
+    LATE_START_ACTIONS,
+    Fault,
+    Workload,
+    get_own_cohort,
+)
 
 ROLE_QUERY_COUNT = 20
 REMOVAL_RETRY_SECONDS = 5.0
 SNAPSHOT_AGE_ROUNDS = 2
+VOID_JOIN_SECONDS = 20  # for which a peer with a void certificate is observed
 
 StartTask = Callable[[Coroutine[None, None, object]], asyncio.Task]
 
@@ -44,7 +54,7 @@ class FaultInjector:
         for fault in workload.faults:
             self._pending[fault.round_number, fault.trigger].append(fault)
         # A peer is stopped while it has kills. One that has yet to join begins with one.
-        self._kill_counts = Counter(processes.peers.keys() & workload.list_peers("join"))
+        self._kill_counts = Counter(self._select_local(workload.list_peers(*LATE_START_ACTIONS)))
         self._unregistered_peers = set(self._kill_counts)  # or about to be removed
         self._partitions: dict[int, frozenset[int]] = {}
         self._isolated_peers: set[int] = set()  # on a side with at most half of the peers
@@ -67,16 +77,15 @@ class FaultInjector:
         return sorted(self._processes.peers.keys() - self._kill_counts.keys())
 
     def resume_changes(self, round_number: int) -> None:
-        """Repeat the joins and removals before `round_number`, after a restart of this program."""
+        """Repeat the operator's changes before `round_number`, after a restart of this program."""
         for fault in self._workload.faults:
-            if fault.round_number < round_number and fault.action in ("join", "remove"):
-                self._start_task(self._run_fault(fault))
+            is_change = fault.action in (*LATE_START_ACTIONS, "remove")
+            if fault.round_number < round_number and is_change:
+                self._start_fault(fault)
 
     def fire_trigger(self, round_number: int, trigger: str) -> None:
         for fault in self._pending.pop((round_number, trigger), ()):
-            task = self._start_task(self._run_fault(fault))
-            if fault.action not in ("join", "remove"):  # these end only with a later round
-                self._tasks.append(task)
+            self._start_fault(fault)
 
     async def undo_temporary_faults(self) -> None:
         """Undo every fault that has a duration, and skip those that have not started."""
@@ -95,6 +104,11 @@ class FaultInjector:
                         paths = self._get_state_paths(fault, peer)
                         await asyncio.to_thread(_replace_directory, *paths)
                         self._processes.peers[peer].add_pause(-1)
+
+    def _start_fault(self, fault: Fault) -> None:
+        task = self._start_task(self._run_fault(fault))
+        if fault.action not in ("join", "remove"):  # these end only with a later round
+            self._tasks.append(task)
 
     def _select_local(self, peers: Sequence[int]) -> list[int]:
         return sorted(self._processes.peers.keys() & map(int, peers))
@@ -129,6 +143,8 @@ class FaultInjector:
                 await asyncio.gather(*map(self._join_peer, peers))
             case "remove":
                 await asyncio.gather(*map(self._remove_peer, peers))
+            case "change_keys":
+                await self._change_keys(peers)
             case _:
                 await self._kill_peers(fault, peers)
 
@@ -186,14 +202,22 @@ class FaultInjector:
             return
         for peer in peers:
             await self._processes.wait_for_exit(self._processes.peers[peer])
-            if fault.action in ("wipe", "rollback"):
-                state, snapshot = self._get_state_paths(fault, peer)  # a wipe has no snapshot
+            if fault.action in DISK_ACTIONS:
                 async with self._state_lock:
-                    await asyncio.to_thread(_replace_directory, snapshot, state)
-                for edge in ("begin", "end"):
-                    self._recorder.mark_fault(edge, fault.action, [peer])
+                    await self._alter_state(fault, peer)
         self._report_recovery(fault, peers)
         await self._release_peers(peers)
+
+    async def _alter_state(self, fault: Fault, peer: int) -> None:
+        state, snapshot = self._get_state_paths(fault, peer)  # a wipe has no snapshot
+        if damage_database := DAMAGE_FUNCTIONS.get(fault.action):
+            random = Random(f"{fault.round_number} {peer}")
+            if await asyncio.to_thread(damage_database, state, random):
+                self._recorder.add_event("detectable_damage", peer=peer)
+        else:
+            await asyncio.to_thread(_replace_directory, snapshot, state)
+        for edge in ("begin", "end"):
+            self._recorder.mark_fault(edge, fault.action, [peer])
 
     async def _release_peers(self, peers: list[int]) -> None:
         self._kill_counts -= Counter(peers)
@@ -223,6 +247,16 @@ class FaultInjector:
         await self._processes.retry_until(peer, check_status)
         self._unregistered_peers.discard(peer)
         self._recorder.mark_fault("end", "joining", [peer])
+
+    async def _change_keys(self, void_peers: list[int]) -> None:
+        directory = self._processes.cluster_directory
+        registered_count = self._workload.peer_count - len(self._workload.list_peers("change_keys"))
+        await change_keys(self._client, self._list_listening_peers, directory, registered_count)
+        self._recorder.mark_fault("begin", "joining", void_peers)
+        await self._release_peers(void_peers)
+        for _ in range(VOID_JOIN_SECONDS):
+            await asyncio.sleep(1)
+            await asyncio.gather(*map(self._read_status, void_peers))
 
     async def _remove_peer(self, peer: int) -> None:
         """Submit the removal through other peers, until a final record lacks the peer's cohort."""

@@ -28,10 +28,12 @@ def find_log_errors(log: str, token: str, key: bytes) -> Iterator[tuple[int, str
             yield line_number, f"reports the error {entry['event']}"
 
 
-def record_log_errors(processes: Processes, recorder: Recorder) -> None:
+def record_log_findings(processes: Processes, recorder: Recorder) -> None:
     for peer, entry in processes.entries.items():
         if (path := processes.log_directory / f"peer-{peer}.log").exists():
             key = (entry.directory / "peer.key").read_bytes()
-            errors = find_log_errors(path.read_text(), entry.api_token, key)
+            errors = find_log_errors(log := path.read_text(), entry.api_token, key)
+            if '"database_damaged"' in log:
+                recorder.add_event("damage_report", peer=peer)
             for line, reason in itertools.islice(errors, MAX_ERROR_COUNT):
                 recorder.add_event("log_error", peer=peer, line=line, reason=reason)

@@ -9,8 +9,9 @@ import argparse
 from pathlib import Path
 
 from benchmarks.harness.recorder import Recorder, load_host
+from benchmarks.harness.workload import DISK_ACTIONS
 
-FAULT_KINDS = ("down", "paused", "cut_off", "muted", "disk_full", "clock_offset", "wipe")
+FAULT_KINDS = ("down", "paused", "cut_off", "muted", "disk_full", "clock_offset", *DISK_ACTIONS)
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)

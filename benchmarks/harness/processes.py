@@ -52,6 +52,7 @@ class Processes:
     ) -> None:
         self.executable = executable
         self.entries = entries
+        self.cluster_directory = directory / "cluster"
         self.log_directory = directory / "logs"
         self.log_directory.mkdir(exist_ok=True)
         self.peers = {

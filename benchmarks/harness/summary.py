@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from benchmarks.harness.checks.votes import is_counted
+from benchmarks.harness.checks.votes import is_counted, is_offline_in_abort
 from benchmarks.harness.figures import Summary, compute_quantiles, summarize_values
 from benchmarks.harness.history import Exchange, History
 
@@ -82,6 +82,11 @@ def count_coverage(history: History) -> Summary:
         for vote in history.select_replies("vote")
         if vote.body["attempt"] < history.records.get(vote.round, {}).get("attempt", 0)
     }
+    offline_votes = {
+        (vote.round, vote.peer)
+        for vote in history.select_replies("vote")
+        if is_offline_in_abort(history, vote) and is_counted(history, vote)
+    }
     slots, injections = history.submissions.values(), history.events["injection"]
     return {
         "requests": len(history.exchanges),
@@ -91,6 +96,8 @@ def count_coverage(history: History) -> Summary:
         "slots_with_two_vectors": sum(len({e.variant for e in slot}) > 1 for slot in slots),
         "votes_in_aborted_attempts": len(aborted_votes),
         "carried_votes": sum(aborted_votes.values()),
+        "carried_offline_votes": len(offline_votes),
+        "damage_reports": len(history.events["damage_report"]),
         "tally_reads": len(history.select_replies("tally")),
         **Counter(exchange.body["code"] for exchange in history.select_replies("vote", 409)),
     }

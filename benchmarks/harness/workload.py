@@ -10,6 +10,9 @@ from numpy.typing import NDArray
 ABSTAIN = -1
 PROBE_COUNT, CLASS_COUNT = 50_000, 32_000
 ALL_PROBES = slice(None)
+DAMAGE_ACTIONS = ("damage_rows", "damage_files")
+DISK_ACTIONS = ("wipe", "rollback", *DAMAGE_ACTIONS)  # after these, a peer may lack its own vote
+LATE_START_ACTIONS = ("join", "change_keys")  # their peers are not in the genesis
 
 Votes = NDArray[np.int32]  # by peer and probe
 # A pure function of (round number, peers, probes), so that any host and the checker can call it.
@@ -34,6 +37,7 @@ class Fault:
     | --- | --- |
     | `kill` | SIGKILL, then a restart |
     | `wipe`, `rollback` | The same, with `state/` deleted or as it was two rounds earlier |
+    | `damage_rows`, `damage_files` | The same, with the database damaged; see `disk_damage` |
     | `replace_disks` | A `wipe` of each in turn, once the last one's status says that is safe |
     | `pause` | SIGSTOP |
     | `partition` | Packets between them and all other peers are lost; it needs the emulator |
@@ -41,6 +45,7 @@ class Fault:
     | `kill_cell` | `kill` of two thirds of the running peers of cell 0 |
     | `kill_learner` | Their training loops are killed and restarted at once |
     | `join`, `remove` | They first start now, or the operator removes them |
+    | `change_keys` | The key orders of `key_changes`; then they start, with void certificates |
 
     The triggers count the acknowledgements of one host's own votes.
     """
@@ -84,12 +89,16 @@ class Workload:
         """Including the peers that join later."""
         return len(self.links)
 
+    @property
+    def minimum_label_votes(self) -> int:
+        return int(self.settings.get("minimum_label_votes", 1))
+
     def get_submit_times(self, round_number: int) -> NDArray[np.float64]:
         generate_times = self.generate_submit_times
         return generate_times(round_number) if generate_times else np.zeros(self.peer_count)
 
-    def list_peers(self, action: str) -> list[int]:
-        return sorted({int(p) for f in self.faults if f.action == action for p in f.peers})
+    def list_peers(self, *actions: str) -> list[int]:
+        return sorted({int(p) for f in self.faults if f.action in actions for p in f.peers})
 
 
 THIN_LINK = Link(uplink_kbps=256, downlink_kbps=1_000, delay_ms=75)

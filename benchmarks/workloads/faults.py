@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.harness.workload import (
+    DAMAGE_ACTIONS,
     Fault,
     Workload,
     compute_quorum,
@@ -179,6 +180,78 @@ def build_carry_over(peer_count: int, seed: int) -> Workload:
         generate_submit_times=lambda round_number: times * (round_number == 2),
         cohorts=["first"] * joiner + [get_own_cohort(joiner)],
         carrying_rounds=[2],
+    )
+
+
+def build_cell_outage(peer_count: int, seed: int) -> Workload:
+    """Half of the peers vote, a fifth of those are killed, and lost holders abort the attempt.
+
+    A third of the peers accept connections, and so are holders. Three fifths of them are down for
+    40 s in rounds 2 and 4, while over 60% of all peers run. The other half votes after 80 s.
+    """
+    peers, tenth = shuffle_peers(peer_count, seed), max(1, peer_count // 10)
+    holders, times = peers[: peer_count // 3], np.full(peer_count, 80.0)
+    times[peers[peer_count // 2 :]] = 0
+    faults = []
+    for number, offline_voters in ((2, peers[-tenth:]), (4, peers[-2 * tenth : -tenth])):
+        lost_holders = np.random.default_rng([seed, number]).permutation(holders)
+        faults += [
+            Fault(number, "kill", offline_voters, "start", 19, 90),
+            Fault(number, "kill", lost_holders[: -(-3 * len(holders) // 5)], "start", 20, 40),
+        ]
+    # In round 3, all peers vote once the offline ones have returned.
+    schedule = {2: times, 3: np.full(peer_count, 40.0), 4: times}
+    return replace(
+        _build_close(peer_count, seed, 4, faults),
+        generate_votes=sampled.build_sparse_votes(seed),
+        generate_submit_times=lambda number: schedule.get(number, np.zeros(peer_count)),
+        outbound_only=~np.isin(np.arange(peer_count), holders),
+        settings={"straggler_timeout_seconds": 5},
+        carrying_rounds=[2, 4],
+    )
+
+
+def build_damaged_disks(peer_count: int, seed: int, round_count: int = 8) -> Workload:
+    """In each round but the first and the last, a tenth of the peers restart on damaged databases.
+
+    They have voted, and the round is below its quorum until they have restarted.
+    """
+    peers, tenth = shuffle_peers(peer_count, seed), max(1, peer_count // 10)
+    early_voters, times = peers[: peer_count // 2], np.full(peer_count, 20 + 0.03 * peer_count)
+    times[early_voters] = 0
+    faults = []
+    for number in range(2, round_count):
+        group = np.random.default_rng([seed, number]).choice(early_voters, tenth, replace=False)
+        faults.append(Fault(number, DAMAGE_ACTIONS[number % 2], group, "start", 8, 1))
+    return replace(
+        _build_close(peer_count, seed, round_count, faults, repeat_rate=0.2),
+        generate_votes=sampled.build_sparse_votes(seed),
+        generate_submit_times=lambda number: times * (number > 1),
+        inclusive_rounds=[round_count],
+    )
+
+
+def build_key_orders(peer_count: int, seed: int, minimum_label_votes: int = 3) -> Workload:
+    """An enrollment key admits a peer and is revoked, and the operator key is rotated.
+
+    The proposer is killed in three rounds. A label needs 3 votes, so tallies need permissions.
+    """
+    joiner, void_peer = peer_count - 2, peer_count - 1
+    faults = [Fault(1, "change_keys", [void_peer]), Fault(2, "join", [joiner])]
+    faults += [Fault(number, "kill_proposer", (), HALF, 0, 3) for number in (1, 3, 4)]
+
+    def generate_submit_times(round_number: int) -> NDArray[np.float64]:
+        times = np.random.default_rng([seed, round_number]).uniform(0, 10, peer_count)
+        times[void_peer] = np.nan
+        return times
+
+    return replace(
+        _build_close(peer_count, seed, 6, faults, repeat_rate=0.1),
+        generate_votes=sampled.build_sparse_votes(seed, averaged_probe_count=2_000),
+        generate_submit_times=generate_submit_times,
+        cohorts=["first"] * joiner + [get_own_cohort(joiner), get_own_cohort(void_peer)],
+        averaged_probe_count=2_000,
+        settings={"straggler_timeout_seconds": 10, "minimum_label_votes": minimum_label_votes},
     )
 
 

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.harness.workload import (
+    DISK_ACTIONS,
     FAST_LINK,
     MEDIUM_LINK,
     Fault,
@@ -43,11 +44,14 @@ def build_soak(
     voting_seconds: float = 0.5,
     probe_count: int = 50_000,
     recovery_seconds: float = 30.0,
+    has_damage: bool = False,
+    minimum_label_votes: int = 1,
 ) -> Workload:
     """Kills, pauses, partitions, wipes, rollbacks, and conflicting and invalid requests.
 
     The last round has no fault, starts after `recovery_seconds`, and must count every vote.
     With `faults_per_round=0`, it is the load for faults that are injected from outside.
+    With `has_damage`, damaged databases replace half of the wipes and rollbacks.
     """
     random, change_count = Random(seed), int(change_share * peer_count)
     peers = range(peer_count)
@@ -73,8 +77,9 @@ def build_soak(
         faults.append(Fault(random.randint(1, round_count - 1), action, group, trigger, *times))
     if faults_per_round:
         interval = int(np.ceil(100 / (DISK_LOSS_SHARE * peer_count)))
+        disk_actions = DISK_ACTIONS if has_damage else ("wipe", "rollback")
         for number in range(interval, round_count, interval):
-            action, group = random.choice(["wipe", "rollback"]), random.sample(permanent, 1)
+            action, group = random.choice(disk_actions), random.sample(permanent, 1)
             faults.append(Fault(number, action, group, "half_acknowledged", 0, 1))
 
     def generate_submit_times(round_number: int) -> NDArray[np.float64]:
@@ -82,6 +87,7 @@ def build_soak(
         return times + recovery_seconds * (round_number == round_count)
 
     changing, averaged_probe_count = {*joining, *leaving}, probe_count // 25
+    minimum = {"minimum_label_votes": minimum_label_votes} if minimum_label_votes > 1 else {}
     return Workload(
         links=[FAST_LINK if peer % 4 else MEDIUM_LINK for peer in peers],
         round_count=round_count,
@@ -97,6 +103,6 @@ def build_soak(
         extra_request_rate=0.05,
         probe_count=probe_count,
         averaged_probe_count=averaged_probe_count,
-        settings={"straggler_timeout_seconds": 5},
+        settings={"straggler_timeout_seconds": 5} | minimum,
         inclusive_rounds=[round_count],
     )

@@ -4,199 +4,53 @@ import json
 import re
 import subprocess
 import sys
-from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from benchmarks.harness.check import RULE_MODULES, find_violations
+from benchmarks.harness.check import RULE_MODULES
 from benchmarks.harness.checks import tallies
-from benchmarks.harness.checks.tallies import compute_labels, compute_tally_digest, count_votes
-from benchmarks.harness.client import summarize_tally
-from benchmarks.harness.history import MALFORMED, Exchange, History, Run, load_history
+from benchmarks.harness.checks.tallies import compute_exponents, compute_labels, count_votes
+from benchmarks.harness.history import MALFORMED, Exchange, History, load_history
 from benchmarks.harness.history import FaultInterval as Fault
 from benchmarks.harness.logs import find_log_errors
 from benchmarks.harness.recorder import Recorder
-from benchmarks.harness.variants import compute_vector_digest, extend_chain, generate_variants
-from benchmarks.harness.workload import FAST_LINK, Workload, get_own_cohort
-from benchmarks.harness.workload import Fault as PlannedFault
-from benchmarks.votes.sampled import build_sparse_votes
-
-PEERS = range(5)
-RUN = Run("large_fleet", len(PEERS), 1)
-WORKLOAD = Workload(
-    links=[FAST_LINK] * len(PEERS),
-    round_count=2,
-    generate_votes=build_sparse_votes(1, 200, 50, 40),
-    cohorts=[get_own_cohort(peer) for peer in PEERS],
-    learner_peers=[4],
-    probe_count=200,
-    class_count=50,
-    averaged_probe_count=40,
+from benchmarks.harness.variants import generate_variants
+from tests.harness.histories import (
+    FINAL_TIME,
+    NO_PERMISSION,
+    PEERS,
+    RUN,
+    VOTE_TIME,
+    WORKLOAD,
+    add_events,
+    build_aborted_history,
+    build_carried_history,
+    build_damaged_history,
+    build_error,
+    build_exchange,
+    build_history,
+    build_key_history,
+    build_refused_history,
+    build_status,
+    build_vote,
+    build_withholding_history,
+    count_round,
+    delay_last_round,
+    edit_body,
+    edit_event,
+    edit_last_reply,
+    edit_workload,
+    find_rules,
+    generate_vote,
+    remove_exchanges,
+    unregister_leaving_peer,
 )
-VOTE_TIME, FINAL_TIME = 10, 15  # of round 1; round 2 is 10 s later
 
-
-def generate_vote(round_number: int, peer: int, variant: int) -> np.ndarray:
-    return generate_variants(WORKLOAD, round_number, {peer: variant})[0]
-
-
-def count_round(round_number: int, votes: list[tuple[int, int]]):
-    vectors = np.stack([generate_vote(round_number, *vote) for vote in votes])
-    return count_votes(vectors, WORKLOAD.class_count)
-
-
-def build_exchange(peer, operation, round_number, time, body, status=200, **fields) -> Exchange:
-    return Exchange(peer, operation, round_number, time, 0.1, status, body, **fields)
-
-
-def build_vote(peer: int, round_number: int, time: float, variant: int = 0) -> Exchange:
-    digest = compute_vector_digest(generate_vote(round_number, peer, variant))
-    body = {"round": round_number, "attempt": 1, "peer": peer, "digest": digest}
-    return build_exchange(peer, "vote", round_number, time, body, variant=variant, digest=digest)
-
-
-def build_status(
-    peer: int, time: float, last_round: int, error: str | None = None, **fields
-) -> Exchange:
-    body = {"state": "ready", "last_final_round": last_round, "storage_error": error}
-    body |= {"progress": {"reason": "no votes yet"}, **fields}
-    return build_exchange(peer, "status", 0, time, body)
-
-
-def build_history(counted_votes=None, participants=PEERS, averaged_probe_count=40) -> History:
-    """Five peers vote in two rounds. The parameters change what round 1 counts and lists."""
-    exchanges, chain = [build_exchange(0, "genesis", 0, 1000, {"digest": "0"})], ""
-    audit = {"host": 0, "time": 999, "peers": PEERS, "last_round": 2, "tally_reads": [(1, 0)]}
-    events = defaultdict(list, ready=[{"host": 0}], audit=[audit], end=[{"host": 0}])
-    for number in (1, 2):
-        listed_peers = list(participants if number == 1 else PEERS)
-        votes = counted_votes if counted_votes and number == 1 else [(p, 0) for p in listed_peers]
-        tally, offset = count_round(number, votes), 10 * (number - 1)
-        labels = {"digest": compute_vector_digest(compute_labels(tally, averaged_probe_count))}
-        event = {"round": number, "time": FINAL_TIME + offset + 1}
-        events["training"].append(event | labels | {"peer": 4, "previous_chain": chain})
-        fields = {"host": 0, "is_final": True, "lagging_peers": [], "peers_without_labels": []}
-        events["round"].append(event | fields | {"start_time": VOTE_TIME + offset - 3})
-        chain = extend_chain(chain, labels["digest"])
-        record = {
-            "round": number,
-            "state": "final",
-            "attempt": 1,
-            "aborted_attempts": [],
-            "registered_count": len(PEERS),
-            "participants": listed_peers,
-            "cohorts": {
-                get_own_cohort(peer): {
-                    "registered_count": 1,
-                    "participant_count": int(peer in listed_peers),
-                }
-                for peer in PEERS
-            },
-            "labels_digest": labels["digest"],
-            "tally_digest": compute_tally_digest(tally, [0, 70, 140], 2),
-            "tally_part_starts": [0, 70, 140],
-            "tally_digest_radix": 2,
-            "height": number,
-            "decision_hash": str(number),
-        }
-        decision = {"digest": str(number), "previous_hash": str(number - 1)}
-        exchanges += [build_exchange(peer, "decision", number, 1000, decision) for peer in (0, 1)]
-        for peer in PEERS:
-            exchanges.append(build_vote(peer, number, VOTE_TIME + offset))
-            for time in (FINAL_TIME + offset, 1000):
-                exchanges.append(build_exchange(peer, "labels", number, time, labels))
-                exchanges.append(build_exchange(peer, "record", number, time, record))
-        rows = summarize_tally(tally[:90], 0)
-        exchanges.append(build_exchange(0, "tally", number, 1000, rows, stop=90))
-    return History(RUN, WORKLOAD, exchanges, events=events)
-
-
-def edit_workload(history: History, **fields) -> History:
-    return replace(history, workload=replace(WORKLOAD, **fields))
-
-
-def edit_event(name: str, index: int = 0, **fields) -> History:
-    """Change an event, or add it if the correct history has none of its type."""
-    history = build_history()
-    events = history.events[name] = history.events[name] or [{}]
-    events[index] |= fields
-    return history
-
-
-def build_aborted_history() -> History:
-    """The vote of peer 4 is acknowledged in an aborted attempt of round 1, and is not counted."""
-    history = build_history(participants=range(4))
-    abort = {"attempt": 1, "reason": "a cell lost its majority"}
-    history.records[1].update(attempt=2, aborted_attempts=[abort])
-    return history
-
-
-def build_refused_history(*faults: Fault) -> History:
-    """Round 1 must count every vote, but is final without that of peer 4."""
-    history = build_history(participants=range(4))
-    exchanges = [e for e in history.exchanges if (e.peer, e.round, e.variant) != (4, 1, 0)]
-    history = replace(history, exchanges=exchanges, faults=list(faults))
-    return edit_workload(history, inclusive_rounds=[1])
-
-
-def delay_last_round(seconds: float) -> History:
-    history = build_history()
-    for exchange in history.exchanges:
-        exchange.request_time += seconds * (exchange.request_time == FINAL_TIME + 10)
-    return history
-
-
-def list_replies(history: History, operation: str) -> list[Exchange]:
-    return [exchange for exchange in history.exchanges if exchange.operation == operation]
-
-
-def edit_body(operation: str, **fields) -> History:
-    """Change the body that all replies of `operation` in round 1 share, or else the first body."""
-    history = build_history()
-    list_replies(history, operation)[0].body.update(fields)
-    return history
-
-
-def edit_last_reply(operation: str, **fields) -> History:
-    history = build_history()
-    exchange = list_replies(history, operation)[-1]
-    exchange.body = exchange.body | fields
-    return history
-
-
-def add_events(*events: Exchange | Fault, history: History | None = None) -> History:
-    history = history or build_history()
-    for event in events:
-        (history.faults if isinstance(event, Fault) else history.exchanges).append(event)
-    return history
-
-
-def remove_exchanges(predicate: Callable[[Exchange], bool]) -> History:
-    history = build_history()
-    return replace(history, exchanges=[e for e in history.exchanges if not predicate(e)])
-
-
-def unregister_leaving_peer(*round_numbers: int) -> History:
-    """Peer 0 is to be removed, and the records of `round_numbers` show that it is."""
-    history = edit_workload(build_history(), faults=[PlannedFault(1, "remove", [0])])
-    for round_number in round_numbers:
-        del history.records[round_number]["cohorts"][get_own_cohort(0)]
-    return history
-
-
-def build_error(operation: str, round_number: int, time: float, status: int, code: str, **fields):
-    return build_exchange(0, operation, round_number, time, {"code": code}, status, **fields)
-
-
-def find_rules(history: History) -> set[str]:
-    exchanges = sorted(history.exchanges, key=lambda exchange: exchange.request_time)
-    return set(find_violations(replace(history, exchanges=exchanges)))
-
-
+MINIMUM_OF_TWO = {"minimum_label_votes": 2}
 ALL_VOTES = [(peer, 0) for peer in PEERS]
 VIOLATING_HISTORIES: list[tuple[str, History]] = [
     ("records_differ", edit_last_reply("record", participants=[0, 1, 2])),
@@ -229,8 +83,53 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
         add_events(build_error("vote", 1, 16, 409, "round_closed", variant=0)),
     ),
     ("refused_without_conflict", add_events(build_error("vote", 1, 5, 409, "already_voted"))),
-    ("invalid_vote_acknowledged", add_events(build_exchange(0, "vote_with_wrong_token", 1, 5, {}))),
-    ("undocumented_reply", add_events(build_exchange(0, "vote_with_wrong_length", 1, 5, {}, 202))),
+    ("invalid_request_accepted", add_events(build_exchange(0, "vote_with_wrong_token", 1, 5, {}))),
+    *(
+        ("invalid_request_accepted", add_events(build_exchange(0, operation, 1, 5, {}, status)))
+        for operation, status in (
+            ("vote_with_wrong_length", 202),
+            ("tally_without_permission", 200),
+            ("tally_with_other_permission", 200),
+            ("removal_with_old_key", 202),
+        )
+    ),
+    ("undocumented_reply", add_events(build_error("vote", 1, 11, 409, "busy", variant=1))),
+    ("labels_are_not_majority", edit_workload(build_history(), settings=MINIMUM_OF_TWO)),
+    ("labels_are_not_majority", edit_workload(build_withholding_history(), settings={})),
+    ("exponents_are_not_counts", edit_workload(build_history(), settings=MINIMUM_OF_TWO)),
+    ("exponents_differ", edit_last_reply("exponents", build_withholding_history(), digest="0")),
+    (
+        "round_not_served",
+        remove_exchanges(lambda e: e.operation == "exponents", build_withholding_history()),
+    ),
+    ("permitted_tally_refused", add_events(build_error("tally", 1, 30, 403, NO_PERMISSION))),
+    (
+        "permitted_tally_refused",
+        build_key_history(build_error("tally", 1, 1000, 403, NO_PERMISSION)),
+    ),
+    (
+        "permission_not_exercised",
+        remove_exchanges(lambda e: e.status == 403, build_withholding_history()),
+    ),
+    ("key_sequences_differ", build_key_history(build_status(1, 27, 2, key_sequence=7))),
+    ("key_order_not_submitted", build_key_history(build_status(1, 12, 0, key_sequence=7))),
+    ("key_order_not_submitted", add_events(build_status(1, 27, 2, key_sequence=9))),
+    ("key_order_reverted", build_key_history(build_status(1, 27, 2, height=4, key_sequence=7))),
+    (
+        "key_order_not_applied",
+        remove_exchanges(lambda e: e.body.get("key_sequence") == 8, build_key_history()),
+    ),
+    ("revoked_certificate_accepted", build_key_history(build_status(5, 29, 2, key_sequence=8))),
+    ("void_signature_not_exercised", remove_exchanges(lambda e: e.peer == 5, build_key_history())),
+    (
+        "void_signature_not_exercised",
+        remove_exchanges(lambda e: e.status == 422, build_key_history()),
+    ),
+    ("damage_not_reported", build_damaged_history("damage_rows", is_reported=False)),
+    ("damage_without_cause", build_damaged_history("rollback", is_reported=True)),
+    ("abort_not_exercised", build_carried_history()),
+    ("abort_not_exercised", build_carried_history(Fault("down", 0, 14, 16))),
+    ("abort_not_exercised", build_carried_history(Fault("down", 0, 12, 14))),
     ("invalid_log_line", edit_event("log_error", peer=0, line=1)),
     (
         "removal_not_reported",
@@ -294,8 +193,21 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
 ]
 
 
-def test_correct_history_passes() -> None:
-    assert find_rules(build_history()) == set()
+@pytest.mark.parametrize(
+    "history",
+    [
+        build_history(),
+        build_withholding_history(),
+        build_key_history(),
+        build_key_history(build_error("tally", 1, 16, 403, NO_PERMISSION)),
+        build_carried_history(Fault("down", 0, 12, 16)),
+        build_damaged_history("damage_rows", is_reported=True),
+        build_damaged_history("damage_rows", "wipe", is_reported=False),
+        build_damaged_history("damage_files", is_reported=False),
+    ],
+)
+def test_correct_history_passes(history) -> None:
+    assert find_rules(history) == set()
 
 
 def test_tolerated_faults_pass() -> None:
@@ -383,6 +295,14 @@ def test_labels_equal_naive_majority() -> None:
     counters = [Counter(column[column >= 0].tolist()) for column in votes.T]
     expected_labels = [min(c, key=lambda k, c=c: (-c[k], k), default=-1) for c in counters]
     assert compute_labels(count_round(1, ALL_VOTES[:4]), 0).tolist() == expected_labels
+
+
+def test_label_and_exponent_need_the_minimum_of_votes() -> None:
+    """The last two probes are averaged, so all of their votes count for the label."""
+    votes = np.array([[1, 1, 1, -1, 4, 4], [2, 1, 1, -1, 6, -1], *[[-1, -1, 1, -1, -1, -1]] * 2])
+    tally = count_votes(votes, 10)
+    assert compute_labels(tally, 2, 2).tolist() == [-1, 1, 1, -1, 5, -1]
+    assert np.frombuffer(compute_exponents(tally, 2, 2), np.int8).tolist() == [-1, 0, 1, -1, 0, -1]
 
 
 def test_mean_is_rounded_half_to_even() -> None:

@@ -4,19 +4,25 @@ import math
 from collections import defaultdict
 
 from benchmarks.harness.checks.safety import Violations
+from benchmarks.harness.checks.tallies import list_round_reads
 from benchmarks.harness.checks.votes import RETAINED_ROUND_COUNT
 from benchmarks.harness.history import MALFORMED, NO_REPLY, History
+from benchmarks.harness.workload import DAMAGE_ACTIONS
 
 SHUTDOWN_SECONDS = 2.0  # between the death of a peer, and its mark or the death of its client
 PROGRESS_TIMEOUT_SECONDS = 90
 UNAVAILABLE_KINDS = ("down", "cut_off", "muted", "isolated", "disk_full", "paused")
-INVALID_VOTE_ERRORS = {
+REFUSED_OPERATIONS = {
     "vote_with_wrong_token": {(401, "unauthorized")},
     "vote_with_wrong_length": {(400, "wrong_length")},
     "vote_with_invalid_class": {(422, "class_out_of_range")},
+    "tally_without_permission": {(403, "permission_required"), (503, "catching_up")},
+    "tally_with_other_permission": {(403, "permission_required"), (503, "catching_up")},
+    "removal_with_old_key": {(422, "invalid_signature"), (503, "catching_up")},
 }
 DOCUMENTED_ERRORS = {
-    **INVALID_VOTE_ERRORS,
+    **REFUSED_OPERATIONS,
+    "key_orders": {(202, None), (503, "catching_up")},
     "decision": {(404, "not_decided"), (503, "catching_up")},
     "status": set(),
     "genesis": set(),
@@ -30,7 +36,14 @@ DOCUMENTED_ERRORS = {
     },
     "record": {(404, "round_not_open"), (503, "catching_up")},
     "labels": {(404, "not_final"), (503, "catching_up")},
-    "tally": {(404, "not_final"), (410, "expired"), (503, "unavailable"), (503, "catching_up")},
+    "exponents": {(404, "not_final"), (503, "catching_up")},
+    "tally": {
+        (403, "permission_required"),
+        (404, "not_final"),
+        (410, "expired"),
+        (503, "unavailable"),
+        (503, "catching_up"),
+    },
 }
 
 
@@ -48,10 +61,9 @@ def check_replies(history: History) -> Violations:
                 yield "no_reply", exchange.describe_request()
         elif exchange.status == MALFORMED:
             yield "malformed_reply", exchange.describe_request()
-        elif exchange.status == 200:
-            if exchange.operation in INVALID_VOTE_ERRORS:
-                yield "invalid_vote_acknowledged", exchange.describe_request()
-        elif exchange.status is not None:
+        elif exchange.status in (200, 202) and exchange.operation in REFUSED_OPERATIONS:
+            yield "invalid_request_accepted", exchange.describe_request()
+        elif exchange.status not in (200, None):
             error = exchange.status, exchange.body.get("code")
             if error not in DOCUMENTED_ERRORS[exchange.operation]:
                 yield "undocumented_reply", exchange.describe_request()
@@ -101,6 +113,7 @@ def check_recovery(history: History) -> Violations:
         for exchange in history.exchanges
         if exchange.get_final_round()
     }
+    operations = list_round_reads(history.workload)
     last_round = max(history.records, default=0)
     registered_peers = history.get_registered_peers(last_round)
     healthy_peers = history.find_healthy_peers(UNAVAILABLE_KINDS, math.inf, math.inf)
@@ -110,7 +123,7 @@ def check_recovery(history: History) -> Violations:
             if peers := [
                 peer
                 for peer in audit["peers"]
-                if min(last_reads.get((name, number, peer), 0) for name in ("labels", "record"))
+                if min(last_reads.get((name, number, peer), 0) for name in operations)
                 < audit["time"]
             ]:
                 yield "round_not_served", f"round {number}: {len(peers)} peers, {peers[:10]}"
@@ -129,6 +142,24 @@ def check_processes(history: History) -> Violations:
         yield "invalid_log_line", str(event)
     for event in history.events["exit"]:
         yield "process_failed", str(event)
+
+
+def check_damage(history: History) -> Violations:
+    """A peer logs damage to its database, and none that it does not have.
+
+    `check_recovery` and the checks of the promises cover what it serves afterwards.
+    """
+    reporting_peers = {event["peer"] for event in history.events["damage_report"]}
+    for event in history.events["detectable_damage"]:
+        is_replaced = any(
+            fault.peer == event["peer"] and fault.kind in ("wipe", "rollback")
+            for fault in history.list_faults(event["time"], math.inf)
+        )
+        if event["peer"] not in reporting_peers and not is_replaced:
+            yield "damage_not_reported", f"peer {event['peer']} at {event['time']:.1f}"
+    damaged_peers = {fault.peer for fault in history.faults if fault.kind in DAMAGE_ACTIONS}
+    for peer in sorted(reporting_peers - damaged_peers):
+        yield "damage_without_cause", f"peer {peer}"
 
 
 def check_full_disks(history: History) -> Violations:
@@ -154,5 +185,6 @@ CHECKS = (
     check_delay_reasons,
     check_recovery,
     check_processes,
+    check_damage,
     check_full_disks,
 )

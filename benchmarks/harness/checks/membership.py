@@ -31,7 +31,8 @@ def check_membership(history: History) -> Violations:
 
 def check_changes(history: History) -> Violations:
     leaving_peers = history.workload.list_peers("remove")
-    expected_peers = set(range(history.workload.peer_count)).difference(leaving_peers)
+    expected_peers = history.first_peers.union(history.workload.list_peers("join"))
+    expected_peers.difference_update(leaving_peers)
     for peer in expected_peers ^ history.get_registered_peers(max(history.records, default=0)):
         yield "membership_change_missing", f"peer {peer}"
     last_statuses = {status.peer: status for status in history.select_replies("status")}

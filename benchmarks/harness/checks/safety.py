@@ -1,5 +1,6 @@
 """Checks of promises 1, 2, 4 and 5. Each yields the name of a violated rule, and the evidence."""
 
+import hashlib
 import heapq
 import math
 from bisect import bisect
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from benchmarks.harness.checks.tallies import (
+    compute_exponents,
     compute_labels,
     compute_rows_digest,
     compute_tally_digest,
@@ -32,6 +34,10 @@ def check_agreement(history: History) -> Violations:
         record = history.records.get(exchange.round)
         if record and exchange.body["digest"] != record["labels_digest"]:
             yield "labels_differ", exchange.describe_request()
+    for exchange in history.select_replies("exponents"):
+        record = history.records.get(exchange.round)
+        if record and exchange.body["digest"] != record["count_exponents_digest"]:
+            yield "exponents_differ", exchange.describe_request()
 
 
 def check_decisions(history: History) -> Violations:
@@ -64,6 +70,7 @@ def check_tallies(history: History) -> Violations:
     """Count the participants' votes again: on all probes, or on the rows that were read."""
     workload, reads = history.workload, history.select_replies("tally")
     first_averaged_probe = workload.probe_count - workload.averaged_probe_count
+    rule = workload.averaged_probe_count, workload.minimum_label_votes
     for number, record in history.records.items():
         variants, tally = history.counted_variants[number], None
         if is_fully_checked(workload):
@@ -71,9 +78,12 @@ def check_tallies(history: History) -> Violations:
             tree_shape = record["tally_part_starts"], record["tally_digest_radix"]
             if compute_tally_digest(tally, *tree_shape) != record["tally_digest"]:
                 yield "tally_is_not_sum", f"round {number}"
-            labels = compute_labels(tally, workload.averaged_probe_count)
-            if compute_vector_digest(labels) != record["labels_digest"]:
+            if compute_vector_digest(compute_labels(tally, *rule)) != record["labels_digest"]:
                 yield "labels_are_not_majority", f"round {number}"
+            if workload.minimum_label_votes > 1:
+                digest = hashlib.sha256(compute_exponents(tally, *rule)).hexdigest()
+                if digest != record["count_exponents_digest"]:
+                    yield "exponents_are_not_counts", f"round {number}"
         served_labels = history.load_labels(record["labels_digest"])
         if tally is None and served_labels is None:
             yield "labels_not_saved", f"round {number}"
@@ -86,7 +96,8 @@ def check_tallies(history: History) -> Violations:
             if (read.body["digest"], read.body["shape"]) != expected:
                 yield "tally_rows_differ", read.describe_request()
             if served_labels is not None:
-                labels = compute_labels(rows, max(0, read.stop - first_averaged_probe))
+                averaged_count = max(0, read.stop - first_averaged_probe)
+                labels = compute_labels(rows, averaged_count, workload.minimum_label_votes)
                 if not np.array_equal(labels, served_labels[probes]):
                     yield "labels_are_not_majority", f"round {number}, probes from {read.start}"
 

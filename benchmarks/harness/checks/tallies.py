@@ -17,6 +17,11 @@ def is_fully_checked(workload: Workload) -> bool:
     return workload.peer_count * workload.probe_count <= MAX_COUNTED_VALUE_COUNT
 
 
+def list_round_reads(workload: Workload) -> tuple[str, ...]:
+    """Return the operations with which every peer must serve every final round."""
+    return ("labels", "record", "exponents")[: 2 + (workload.minimum_label_votes > 1)]
+
+
 def count_votes(votes: Votes, class_count: int) -> csr_matrix:
     probe_count = votes.shape[1]
     row_keys = np.arange(probe_count + 1) * class_count
@@ -27,8 +32,23 @@ def count_votes(votes: Votes, class_count: int) -> csr_matrix:
     return csr_matrix((counts, keys % class_count, row_offsets), (probe_count, class_count))
 
 
-def compute_labels(tally: csr_matrix, averaged_probe_count: int = 0) -> np.ndarray:
-    """Return the class with the highest count; the lowest class in a tie; -1 for an empty row.
+def count_label_votes(tally: csr_matrix, averaged_probe_count: int) -> np.ndarray:
+    """Return the highest count of each row, or the sum of the counts for an averaged probe."""
+    is_averaged = np.arange(tally.shape[0]) >= tally.shape[0] - averaged_probe_count
+    sums = tally @ np.ones(tally.shape[1], np.int64)
+    return np.where(is_averaged, sums, tally.max(axis=1).toarray().ravel())
+
+
+def compute_exponents(tally: csr_matrix, averaged_probe_count: int, minimum_votes: int) -> bytes:
+    """Return floor(log2(votes / `minimum_votes`)) of each label as an int8; -1 if there is none."""
+    ratios = count_label_votes(tally, averaged_probe_count) // minimum_votes
+    return np.array([ratio.bit_length() - 1 for ratio in ratios.tolist()], np.int8).tobytes()
+
+
+def compute_labels(
+    tally: csr_matrix, averaged_probe_count: int = 0, minimum_votes: int = 1
+) -> np.ndarray:
+    """Return the class with the highest count; the lowest in a tie; -1 below `minimum_votes`.
 
     The label of an averaged probe is the mean of its votes, rounded half to even.
     """
@@ -40,6 +60,8 @@ def compute_labels(tally: csr_matrix, averaged_probe_count: int = 0) -> np.ndarr
     sums, counts = tally @ np.arange(class_count), tally @ np.ones(class_count, np.int64)
     for row in rows[rows >= tally.shape[0] - averaged_probe_count]:
         labels[row] = round(Fraction(int(sums[row]), int(counts[row])))
+    if minimum_votes > 1:
+        labels[count_label_votes(tally, averaged_probe_count) < minimum_votes] = -1
     return labels
 
 

@@ -4,6 +4,7 @@ import math
 
 from benchmarks.harness.checks.safety import Violations
 from benchmarks.harness.history import Exchange, History
+from benchmarks.harness.workload import DISK_ACTIONS
 
 RETAINED_ROUND_COUNT = 100
 # A restarted peer's vote must count if the peer takes it this long before the last submit.
@@ -76,7 +77,7 @@ def _is_forgotten(history: History, vote: Exchange) -> bool:
     submit_time = history.submit_times[vote.round].get(vote.peer, math.inf)
     return expiry_time < vote.reply_time and any(
         fault.peer == vote.peer
-        and fault.kind in ("wipe", "rollback")
+        and fault.kind in DISK_ACTIONS
         and submit_time < fault.begin_time < vote.reply_time
         for fault in history.faults
     )
@@ -102,11 +103,25 @@ def check_inclusion(history: History) -> Violations:
             yield "restarted_vote_missing", f"round {number}, peer {peer}"
 
 
+def is_offline_in_abort(history: History, vote: Exchange) -> bool:
+    """Return whether only other peers can have moved this acknowledged vote to the last attempt.
+
+    Its attempt was aborted, and its voter was down from the first reply of a later attempt until
+    the round was final.
+    """
+    attempt = vote.body["attempt"]
+    if attempt >= history.records.get(vote.round, {}).get("attempt", 0):
+        return False
+    final_time = history.final_times[vote.round]
+    start_time = history.attempt_times.get((vote.round, attempt + 1), final_time)
+    return history.is_down(vote.peer, start_time, final_time)
+
+
 def check_carry_over(history: History) -> Violations:
     for number in history.records.keys() & history.workload.carrying_rounds:
         votes = [vote for vote in history.select_replies("vote") if vote.round == number]
-        if all(vote.body["attempt"] == history.records[number]["attempt"] for vote in votes):
-            yield "abort_not_exercised", f"round {number} has no vote in an aborted attempt"
+        if not any(is_offline_in_abort(history, vote) for vote in votes):
+            yield "abort_not_exercised", f"round {number}: no offline voter in an aborted attempt"
         for vote in votes:
             if not is_counted(history, vote):
                 yield "vote_not_carried", vote.describe_request()
