@@ -17,11 +17,7 @@ from benchmarks.results_table import format_table
 from benchmarks.workloads import WORKLOADS
 
 ROOT = Path(__file__).resolve().parents[1]
-BASELINES = ("bare_server", "flower")
-BASELINE_PYTHON = (
-    *(ROOT / "scripts/uv", "run", "--quiet", "--no-project", "--isolated", "--compile-bytecode"),
-    *("--with-requirements", ROOT / "benchmarks/baselines/requirements.txt", "python"),
-)
+BASELINES = ("bare_server", "flower", "full_mesh", "hivemind_average")
 # A server does not notice dropouts, so it runs the control of these workloads.
 CONTROLS = {"live_fleet": "live_fleet_control"}
 
@@ -29,7 +25,7 @@ CONTROLS = {"live_fleet": "live_fleet_control"}
 def run_system(system: str, workload: str, arguments: list[object]) -> Summary:
     name, _, executable = system.partition("=")
     if name in BASELINES:
-        command = [*BASELINE_PYTHON, "-m", f"benchmarks.baselines.{name}"]
+        command = [ROOT / "benchmarks/baselines/run", name]
     else:
         command = [sys.executable, "-m", "benchmarks.harness.run"]
         arguments = [*arguments, "--tallynet", Path(executable or DEFAULT_EXECUTABLE).absolute()]
@@ -53,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
         "--systems",
         nargs="+",
         default=["tallynet"],
-        help=f"tallynet (this build; the default), NAME=EXECUTABLE, {' or '.join(BASELINES)}",
+        help=f"tallynet (this build; the default), NAME=EXECUTABLE, {', '.join(BASELINES)}",
     )
     add("--peers", type=int, nargs="+", default=[1_000])
     add("--seeds", type=int, nargs="+", default=[1, 2, 3], help="each is one run of every system")

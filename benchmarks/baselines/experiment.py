@@ -1,4 +1,4 @@
-"""Runs a central server and its clients on a workload's links, votes and submit times.
+"""Runs a baseline's clients, and its server if it has one, on a workload's links and votes.
 
 Every client and the server is a forked process. Start times and results pass through shared memory,
 outside the emulated network. Faults are ignored, since they would not delay a server. The output
@@ -6,10 +6,12 @@ is one JSON line, with the harness's names for the figures. Round 1 includes con
 """
 
 import argparse
+import contextlib
 import json
 import mmap
 import multiprocessing
 import os
+import signal
 import sys
 import time
 from collections.abc import Callable
@@ -40,7 +42,7 @@ def _convert_classes(vector: np.ndarray) -> Vector:
 class Experiment:
     """The clients are the network's peers 0 to `peer_count - 1`, and the server is the last."""
 
-    def __init__(self, description: str | None) -> None:
+    def __init__(self, description: str | None, has_server: bool = True) -> None:
         parser = argparse.ArgumentParser(description=description)
         parser.add_argument("workload", choices=WORKLOADS)
         parser.add_argument("--peers", type=int, required=True)
@@ -62,7 +64,8 @@ class Experiment:
             self.votes.append(_convert_classes(votes))
             self._expected_labels.append(_convert_classes(labels))
         self._submit_offsets = [workload.get_submit_times(i + 1) for i in self.round_indices]
-        self.network = EmulatedNetwork([*workload.links, SERVER_LINK])
+        self.links = workload.links
+        self.network = EmulatedNetwork([*workload.links, *[SERVER_LINK] * has_server])
         self._start_times = _allocate_shared_array(workload.round_count)
         self._label_times = _allocate_shared_array(workload.round_count, self.peer_count)
         self._is_correct = _allocate_shared_array(workload.round_count, self.peer_count)
@@ -82,21 +85,24 @@ class Experiment:
 
     def record_labels(self, round_index: int, peer: int, labels: Vector) -> None:
         is_correct = np.array_equal(labels, self._expected_labels[round_index])
+        self.record_result(round_index, peer, is_correct)
+
+    def record_result(self, round_index: int, peer: int, is_correct: bool) -> None:
         self._is_correct[round_index, peer] = is_correct
         self._label_times[round_index, peer] = time.monotonic()
 
     def run_processes(
         self,
         run_client: Callable[["Experiment", int], None],
-        run_server: Callable[["Experiment"], None],
+        run_server: Callable[["Experiment"], None] | None = None,
     ) -> None:
         """A real server has its own machine, so it gets a quarter of the cores and priority."""
         context = multiprocessing.get_context("fork")
-        processes = [context.Process(target=run_server, args=(self,))]
+        processes = [context.Process(target=run_server, args=(self,))] if run_server else []
         peers = range(self.peer_count)
         processes += [context.Process(target=run_client, args=(self, peer)) for peer in peers]
         cpus = sorted(os.sched_getaffinity(0))
-        server_cpus = cpus[: len(cpus) // 4]
+        server_cpus = cpus[: len(cpus) // 4] if run_server else []
         with self.network:
             try:
                 for process in processes:
@@ -109,6 +115,8 @@ class Experiment:
             finally:
                 for process in reversed(processes):
                     if process.pid is not None:
+                        with contextlib.suppress(ProcessLookupError):  # if it leads no group
+                            os.killpg(process.pid, signal.SIGKILL)
                         process.kill()
         options, has_passed = self._options, bool(self._is_correct.all())
         summary = {"workload": options.workload, "peer_count": options.peers, "seed": options.seed}
@@ -135,7 +143,8 @@ class Experiment:
             "after_submit_seconds": summarize_values(times - last_submit_time),
             "after_submit_quantiles": compute_quantiles(times - last_submit_time),
             **{
-                name: summarize_values(counters[name][:-1]) | {"server": int(counters[name][-1])}
+                name: summarize_values(counters[name][: self.peer_count])
+                | {"server": int(counters[name][self.peer_count :].sum())}
                 for name in ("sent_bytes", "received_bytes")
             },
         }
