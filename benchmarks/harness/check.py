@@ -9,11 +9,11 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from benchmarks.harness.checks import availability, membership, permissions, safety, votes
+from benchmarks.harness.checks import availability, membership, permissions, safety, sleeping, votes
 from benchmarks.harness.history import History, load_history
 from benchmarks.harness.summary import build_summary, format_summary
 
-RULE_MODULES = (safety, votes, membership, permissions, availability)
+RULE_MODULES = (safety, votes, membership, permissions, availability, sleeping)
 EXAMPLES_PER_RULE = 5
 
 

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from benchmarks.harness.emulator import format_host
+from benchmarks.harness.emulator import BLOCKED_PORT, format_host
 from benchmarks.harness.workload import LATE_START_ACTIONS, Workload
 
 # The options of `cluster init` whose names differ from those in the genesis.
@@ -44,7 +44,7 @@ class Addresses:
         position, host_index = divmod(peer, len(self.hosts) or 1)
         link = (workload.declared_links or workload.links)[peer]
         is_outbound_only = workload.outbound_only is not None and workload.outbound_only[peer]
-        return {
+        row = {
             "host": self.hosts[host_index] if self.hosts else format_host(peer),
             "port": self.first_port + (position if self.hosts else 0),
             "api_port": self.first_api_port + position,
@@ -53,6 +53,10 @@ class Addresses:
             "cohort": workload.cohorts[peer] if workload.cohorts else "",
             "outbound_only": int(is_outbound_only),
         }
+        if workload.fleet:
+            row["intermittent"] = int(workload.fleet.devices[peer].role != "always_on")
+            row["port"] = BLOCKED_PORT if is_outbound_only else row["port"]
+        return row
 
 
 def get_peer_directory(directory: Path, peer: int) -> Path:

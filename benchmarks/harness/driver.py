@@ -70,17 +70,20 @@ class Driver:
         async with asyncio.TaskGroup() as self._task_group:
             self._start_task(self._meter.sample_periodically())
             self._start_task(self._meter.monitor_event_loop())
-            if (last_round := await self._start_peers()) is not None:
-                self._injector.resume_changes(last_round + 1)
-                while last_round < self._workload.round_count:
-                    if not await self._run_round(last_round + 1):
-                        break
-                    last_round += 1
+            if (last_round := await self._run_rounds()) is not None:
                 await self._finish_run(last_round)
             for task in self._tasks:
                 task.cancel()
         health = self._network.read_health() if self._network else None
         self._recorder.add_event("end", host=self._schedule.host.index, emulator=health)
+
+    async def _run_rounds(self) -> int | None:
+        """Return the last final round, or None if the peers have not started."""
+        if (last_round := await self._start_peers()) is not None:
+            self._injector.resume_changes(last_round + 1)
+            while last_round < self._workload.round_count and await self._run_round(last_round + 1):
+                last_round += 1
+        return last_round
 
     async def _start_peers(self) -> int | None:
         """Return the last final round, which is 0 unless this program has been restarted."""
@@ -118,24 +121,35 @@ class Driver:
             unaffected = injector.find_unaffected_peers()
             is_final = bool(unaffected) and unaffected <= current.label_holders.keys()
         current.mark_finished()
-        self._recorder.add_event(
-            "round",
-            round=number,
-            host=self._schedule.host.index,
-            start_time=current.start_time,
-            is_final=is_final,
-            lagging_peers=lagging_peers,
-            peers_without_labels=sorted(unaffected - current.label_holders.keys()),
-        )
-        seconds = self._recorder.get_time() - current.start_time
-        print(
-            f"round {number}: {'' if is_final else 'not '}final, {seconds:.1f} s", file=sys.stderr
-        )
+        late_peers = sorted(unaffected - current.label_holders.keys())
+        self._record_round(number, current.start_time, is_final, lagging_peers, late_peers)
         reads = self._auditor.plan_record_reads(current, unaffected)
         await self._run_all(reads, PROBE_TIMEOUT_SECONDS)
         if current.has_other_variants and unaffected:  # the tally may expire before the end
             self._start_task(self._auditor.read_identifiers(number, min(unaffected)))
         return is_final
+
+    def _record_round(
+        self,
+        number: int,
+        start_time: float,
+        is_final: bool,
+        lagging_peers: list[int],
+        peers_without_labels: list[int],
+    ) -> None:
+        self._recorder.add_event(
+            "round",
+            round=number,
+            host=self._schedule.host.index,
+            start_time=start_time,
+            is_final=is_final,
+            lagging_peers=lagging_peers,
+            peers_without_labels=peers_without_labels,
+        )
+        seconds = self._recorder.get_time() - start_time
+        print(
+            f"round {number}: {'' if is_final else 'not '}final, {seconds:.1f} s", file=sys.stderr
+        )
 
     async def _prepare_round(self, number: int, previous: Round | None) -> Round:
         injector, start_time = self._injector, self._schedule.get_start_time(number)

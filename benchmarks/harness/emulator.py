@@ -35,6 +35,7 @@ HOSTS_PER_SUBNET = 250
 MAX_PEER_COUNT = 255 * HOSTS_PER_SUBNET
 ROUTE_TABLE = 100
 DEVICE = "emulator0"
+BLOCKED_PORT = 6_999
 TUN_QUEUE_PACKETS = 32_767
 MAX_WORKER_COUNT = 8
 MAX_LATE_PACKET_FRACTION = 0.01
@@ -152,6 +153,11 @@ class EmulatedNetwork:
         if len(groups) != len(self._links):
             raise ValueError(f"len(groups) must be {len(self._links)}, got {len(groups)}")
         self._peers["group"] = groups
+
+    def enable_firewall(self) -> None:
+        """Drop the TCP packets to `BLOCKED_PORT` of any peer."""
+        rule = f"iif {DEVICE} ipproto tcp dport {BLOCKED_PORT} blackhole"
+        _run_batch("ip", [f"rule add priority 5 {rule}"])
 
     def read_counters(self) -> dict[str, np.ndarray]:
         """Return cumulative IP-level counters, each of shape `(peer_count,)`.

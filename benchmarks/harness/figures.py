@@ -27,3 +27,9 @@ def summarize_values(values: Iterable[float]) -> Summary:
 
 def compute_quantiles(values: np.ndarray) -> list[float]:
     return np.quantile(values, QUANTILES).round(2).tolist() if values.size else []
+
+
+def format_figures(figures: Summary, names: str, unit: float = 1, decimals: int = 1) -> str:
+    """`names` are keys of `figures`, separated by slashes."""
+    values = (figures.get(name) for name in names.split("/"))
+    return "/".join("-" if value is None else f"{value / unit:.{decimals}f}" for value in values)

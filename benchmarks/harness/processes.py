@@ -29,6 +29,7 @@ class Process:
     start_count: int = 0
     is_killed: bool = False
     pause_count: int = 0
+    exit_status: int | None = None  # of the last process that has ended
     exited_cpu_seconds: float = 0.0  # of earlier processes
     listening: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -65,6 +66,7 @@ class Processes:
             for peer in entries.keys() & learner_peers
         }
         self.has_failed = False  # whether a process has exited by itself
+        self.retry_delay_factor = 2.0
         self._recorder = recorder
 
     async def start_peers(self, peers: Collection[int]) -> None:
@@ -101,18 +103,18 @@ class Processes:
         if process.pause_count:
             process.send_signal(signal.SIGSTOP)
 
-    def kill_process(self, process: Process) -> None:
+    def kill_process(self, process: Process, signal_number: int = signal.SIGKILL) -> None:
         process.is_killed = True
         process.listening.clear()
-        process.send_signal(signal.SIGKILL)
+        process.send_signal(signal_number)
 
     async def wait_for_exit(self, process: Process) -> None:
-        while self._reap_process(process):  # noqa: ASYNC110 (a child watcher costs a thread each)
+        while self.reap_process(process):  # noqa: ASYNC110 (a child watcher costs a thread each)
             await asyncio.sleep(0.02)
 
     def reap_processes(self) -> None:
         for process in (*self.peers.values(), *self.learners.values()):
-            self._reap_process(process)
+            self.reap_process(process)
 
     def kill_all(self) -> None:
         """End the run. This is not a fault, so nothing is recorded."""
@@ -131,9 +133,9 @@ class Processes:
             if await send_request():
                 return
             await asyncio.sleep(retry_time - loop.time())
-            delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
+            delay = min(self.retry_delay_factor * delay, MAX_RETRY_DELAY_SECONDS)
 
-    def _reap_process(self, process: Process) -> bool:
+    def reap_process(self, process: Process) -> bool:
         """Return whether `process` is still running."""
         if process.pid is None:
             return False
@@ -142,8 +144,9 @@ class Processes:
             process.pid = None
             process.listening.clear()
             process.exited_cpu_seconds += usage.ru_utime + usage.ru_stime
+            process.exit_status = status = os.waitstatus_to_exitcode(wait_status)
             if not process.is_killed:
-                self.has_failed, status = True, os.waitstatus_to_exitcode(wait_status)
+                self.has_failed = True
                 self._recorder.add_event(
                     "exit", role=process.role, peer=process.index, status=status
                 )

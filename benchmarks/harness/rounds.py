@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from benchmarks.harness.client import LONG_POLL_SECONDS, Client, Vote
+from benchmarks.harness.client import LONG_POLL_SECONDS, Client, Reply, Vote
 from benchmarks.harness.history import NO_REPLY
 from benchmarks.harness.injector import FaultInjector
 from benchmarks.harness.processes import Processes
@@ -19,6 +19,15 @@ from benchmarks.harness.workload import Workload
 def _build_vote(vector: np.ndarray, variant: int) -> Vote:
     content = vector.tobytes()
     return Vote(content, variant, hashlib.sha256(content).hexdigest())
+
+
+def generate_vote(workload: Workload, round_number: int, peer: int, variant: int) -> Vote:
+    return _build_vote(generate_variants(workload, round_number, {peer: variant})[0], variant)
+
+
+def is_definitive(reply: Reply) -> bool:
+    """Return whether a repeated PUT would get the same answer."""
+    return reply.status not in (NO_REPLY, 202, 503) and reply.body.get("code") != "round_not_open"
 
 
 class Round:
@@ -76,13 +85,11 @@ class Round:
         async def send_request() -> bool:
             if self.is_finished and not is_late:
                 return True
-            status, code = await self._put_vote(
-                peer, self.number, self.variants[peer], LONG_POLL_SECONDS
-            )
-            if status in (NO_REPLY, 202, 503) or code == "round_not_open":
+            reply = await self._put_vote(peer, self.number, self.variants[peer], LONG_POLL_SECONDS)
+            if not is_definitive(reply):
                 return False
             self._unanswered.discard(peer)
-            if status == 200:
+            if reply.status == 200:
                 self._acknowledged.add(peer)
             self.update_triggers()
             return True
@@ -139,18 +146,14 @@ class Round:
     def _get_vote(self, peer: int, round_number: int, variant: int) -> Vote:
         if (round_number, variant) == (self.number, SCHEDULED) and peer in self._votes:
             return self._votes[peer]
-        vectors = generate_variants(self._workload, round_number, {peer: variant})
-        return _build_vote(vectors[0], variant)
+        return generate_vote(self._workload, round_number, peer, variant)
 
-    async def _put_vote(
-        self, peer: int, round_number: int, variant: int, timeout: float
-    ) -> tuple[int, str | None]:
+    async def _put_vote(self, peer: int, round_number: int, variant: int, timeout: float) -> Reply:
         vote = self._get_vote(peer, round_number, variant)
         self.has_other_variants |= variant != SCHEDULED and round_number == self.number
-        reply = await self._client.send_request(
+        return await self._client.send_request(
             peer, "vote", round_number, vote=vote, timeout=timeout
         )
-        return reply.status, reply.body.get("code")
 
     async def _submit_invalid_votes(self, peer: int) -> None:
         """The slot is still empty, so a request that had an effect would change the tally."""

@@ -25,6 +25,7 @@ from benchmarks.harness.figures import parse_parameter
 from benchmarks.harness.history import Run, load_history
 from benchmarks.harness.processes import PEER_NICENESS, Processes
 from benchmarks.harness.recorder import Host, Recorder, save_host
+from benchmarks.harness.sleeping.driver import FleetDriver
 from benchmarks.harness.workload import Workload
 from benchmarks.workloads import WORKLOADS
 
@@ -83,7 +84,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Host, Workload]:
         workload = run.load_workload()
     except ValueError as error:
         parser.error(str(error))
-    if options.hosts and workload.list_peers("partition"):
+    if options.hosts and (workload.list_peers("partition") or workload.fleet):
         parser.error(
             f"workload {run.workload} has partitions, which need the emulator, not --hosts"
         )
@@ -116,7 +117,8 @@ def record_history(options: argparse.Namespace, host: Host, workload: Workload) 
 
     async def run_driver(network: EmulatedNetwork | None) -> None:
         async with open_client(recorder, entries) as client:
-            await Driver(workload, schedule, processes, client, network).run_workload()
+            driver_class = FleetDriver if workload.fleet else Driver
+            await driver_class(workload, schedule, processes, client, network).run_workload()
 
     with contextlib.ExitStack() as stack:
         network = None if options.hosts else stack.enter_context(EmulatedNetwork(workload.links))

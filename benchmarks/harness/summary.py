@@ -6,8 +6,9 @@ from collections import Counter, defaultdict
 import numpy as np
 
 from benchmarks.harness.checks.votes import is_counted, is_offline_in_abort
-from benchmarks.harness.figures import Summary, compute_quantiles, summarize_values
+from benchmarks.harness.figures import Summary, compute_quantiles, format_figures, summarize_values
 from benchmarks.harness.history import Exchange, History
+from benchmarks.harness.sleeping.summary import format_fleet, summarize_fleet
 
 
 def summarize_times(history: History, number: int, exchanges: list[Exchange]) -> Summary:
@@ -116,6 +117,7 @@ def build_summary(history: History) -> Summary:
             **summarize_usage(history, number),
         }
         for number in history.rounds
+        if not workload.fleet
     ]
     ready, emulators = history.events["ready"], [e["emulator"] for e in history.events["end"]]
     tallies = history.select_replies("tally")
@@ -134,15 +136,10 @@ def build_summary(history: History) -> Summary:
             e.duration for e in tallies if e.stop - e.start == workload.probe_count
         ],
         "coverage": count_coverage(history),
-    }
+    } | ({"fleet": summarize_fleet(history)} if workload.fleet else {})
 
 
-def _format_figures(figures: Summary, names: str, unit: float = 1, decimals: int = 1) -> str:
-    values = (figures.get(name) for name in names.split("/"))
-    return "/".join("-" if value is None else f"{value / unit:.{decimals}f}" for value in values)
-
-
-def format_summary(summary: Summary) -> str:
+def _format_rounds(summary: Summary) -> list[str]:
     vote_bytes = summary["vote_bytes"]
     columns = [  # title, field, figures, unit, decimals
         ("after submit s", "after_submit_seconds", "p50/p99/max", 1, 2),
@@ -164,10 +161,15 @@ def format_summary(summary: Summary) -> str:
         ["", "", "", *(column[2].replace("_percent", "") for column in columns)],
     ]
     for entry in entries:
-        figures = (_format_figures(entry.get(column[1], {}), *column[2:]) for column in columns)
+        figures = (format_figures(entry.get(column[1], {}), *column[2:]) for column in columns)
         table.append([*(str(entry.get(name, "")) for name in names), *figures])
     widths = [max(map(len, column)) for column in zip(*table, strict=True)]
-    lines = ["  ".join(map(str.rjust, row, widths)) for row in table]
+    return ["  ".join(map(str.rjust, row, widths)) for row in table]
+
+
+def format_summary(summary: Summary) -> str:
+    vote_bytes = summary["vote_bytes"]
+    lines = format_fleet(summary["fleet"]) if "fleet" in summary else _format_rounds(summary)
     kind = "IP bytes" if summary["emulator"] else "TCP payload"
     lines.append(f"V is {vote_bytes:,.0f} bytes ({kind}); ready in {summary['startup_seconds']} s")
     lines.append(", ".join(f"{count} {name}" for name, count in summary["coverage"].items()))

@@ -7,6 +7,8 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from benchmarks.harness.sleeping.fleet import Fleet
+
 ABSTAIN = -1
 PROBE_COUNT, CLASS_COUNT = 50_000, 32_000
 ALL_PROBES = slice(None)
@@ -83,6 +85,8 @@ class Workload:
     inclusive_rounds: Sequence[int] = ()
     # The rounds that must be aborted, and must still count every vote that was acknowledged.
     carrying_rounds: Sequence[int] = ()
+    # If set, its sessions replace the rounds, submit times and faults. It needs the emulator.
+    fleet: Fleet | None = None
 
     @property
     def peer_count(self) -> int:
@@ -96,6 +100,9 @@ class Workload:
     def get_submit_times(self, round_number: int) -> NDArray[np.float64]:
         generate_times = self.generate_submit_times
         return generate_times(round_number) if generate_times else np.zeros(self.peer_count)
+
+    def compute_ideal_final_times(self) -> list[float]:
+        return self.fleet.compute_ideal_final_times(compute_quorum(self.peer_count))
 
     def list_peers(self, *actions: str) -> list[int]:
         return sorted({int(p) for f in self.faults if f.action in actions for p in f.peers})

@@ -17,6 +17,7 @@ from benchmarks.harness.checks.tallies import (
 from benchmarks.harness.client import summarize_tally
 from benchmarks.harness.history import Exchange, History, Run
 from benchmarks.harness.history import FaultInterval as Fault
+from benchmarks.harness.sleeping.fleet import Device, Fleet, Session
 from benchmarks.harness.variants import compute_vector_digest, extend_chain, generate_variants
 from benchmarks.harness.workload import FAST_LINK, Workload, get_own_cohort
 from benchmarks.harness.workload import Fault as PlannedFault
@@ -234,6 +235,14 @@ def build_damaged_history(*kinds: str, is_reported: bool) -> History:
 
 def build_withholding_history() -> History:
     return build_history(minimum_votes=2)
+
+
+def build_fleet_history() -> History:
+    """The ideal server finishes a round at 0, 10 and 20 s of a schedule of 30 s."""
+    device = Device("always_on", 10, True, [Session(0, 100)])
+    history = edit_workload(build_history(), fleet=Fleet([device] * len(PEERS), 30, 10))
+    history.events["schedule"].append({"time": 0, "genesis_start_time": -1, "is_ready": True})
+    return history
 
 
 def find_rules(history: History) -> set[str]:

@@ -17,6 +17,7 @@ from benchmarks.harness.checks.tallies import compute_exponents, compute_labels,
 from benchmarks.harness.history import MALFORMED, Exchange, History, load_history
 from benchmarks.harness.history import FaultInterval as Fault
 from benchmarks.harness.logs import find_log_errors
+from benchmarks.harness.mutations import FLEET_MUTATIONS
 from benchmarks.harness.recorder import Recorder
 from benchmarks.harness.variants import generate_variants
 from tests.harness.histories import (
@@ -278,7 +279,7 @@ def test_violation_is_reported(rule: str, history: History) -> None:
 
 def test_every_rule_has_a_violating_history() -> None:
     source = "".join(Path(module.__file__).read_text() for module in RULE_MODULES)
-    expected_rules = {*dict(VIOLATING_HISTORIES), "labels_not_saved"}
+    expected_rules = {*dict(VIOLATING_HISTORIES), *FLEET_MUTATIONS.values(), "labels_not_saved"}
     assert set(re.findall(r'yield \(?\s*"(\w+)"', source)) == expected_rules
 
 

@@ -21,7 +21,8 @@ ROOT = Path(__file__).parents[2]
 @pytest.mark.parametrize("name", WORKLOADS)
 def test_workload_has_valid_votes_and_faults(monkeypatch, name):
     monkeypatch.setattr(next_word, "PUBLIC_EXAMPLE_COUNT", 20_000)
-    workload = load_workload(name, 10, 1, {"round_count": 2})
+    parameters = {"always_on_percent": 10} if name == "sleeping_fleet" else {}
+    workload = load_workload(name, 10, 1, {"round_count": 2, **parameters})
     votes = workload.generate_votes(2, [7, 3], slice(100, 400))
     assert (workload.round_count, votes.shape) == (2, (2, 300))
     assert ABSTAIN <= votes.min() < votes.max() < workload.class_count

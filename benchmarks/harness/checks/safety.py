@@ -165,7 +165,8 @@ def check_quorum(history: History) -> Violations:
         start_time = history.get_last_submit_time(round_number) - history.clock_tolerance
         kinds = "down", "cut_off", "muted", "paused"
         online_peers = history.find_healthy_peers(kinds, start_time, stop_time)
-        if not history.has_quorum(round_number, online_peers):
+        # Intermittent peers count in the quorum of votes, but need not be online.
+        if not (history.workload.fleet or history.has_quorum(round_number, online_peers)):
             yield "final_without_quorum_online", f"round {round_number}"
         for fault in history.faults:
             submit_time = submit_times.get(fault.peer, -math.inf)
