@@ -1,4 +1,6 @@
+import gc
 import socket
+import struct
 
 import pytest
 
@@ -37,6 +39,22 @@ def test_cut_holds_only_traffic_between_hosts_and_heal_delivers_it(free_ports):
             proxies.heal_network()
             assert remote_client.recv(100) == b"response"
             assert [remote_target.recv(100), remote_target.recv(100)] == [b"request", b""]
+
+
+def test_connection_survives_a_garbage_collection_after_a_reset_by_its_client(free_ports, caplog):
+    route = Route(HOST, *free_ports[:2])
+    with socket.create_server((HOST, route.target_port)) as server, run_proxies([route]):
+        with socket.create_connection((HOST, route.port), TIMEOUT_SECONDS) as client:
+            target, _ = server.accept()
+            client.sendall(b"request")
+            assert target.recv(100) == b"request"
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        with target:
+            assert target.recv(100) == b""
+            with socket.create_connection((HOST, route.port), TIMEOUT_SECONDS):
+                server.accept()[0].close()  # the proxy has handled all earlier events
+            gc.collect()
+    assert caplog.messages == []
 
 
 def test_occupied_port_is_named():

@@ -33,6 +33,8 @@ class Proxies:
         self._is_connected = asyncio.Event()
         self._is_connected.set()
         self._servers: list[asyncio.Server] = []
+        # Once a client's connection is lost, nothing else refers to the task of its handler.
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def add_route(self, route: Route) -> None:
         handle_connection = functools.partial(self._handle_connection, route)
@@ -55,6 +57,10 @@ class Proxies:
     async def _handle_connection(
         self, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.remove)
         is_crossing = writer.get_extra_info("peername")[0] != route.host
         # The stream callback of Python 3.11 logs an error for a cancelled handler.
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
