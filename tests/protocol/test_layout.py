@@ -187,6 +187,19 @@ def test_fanout_grows_until_every_relay_is_fast():
     assert {member.uplink_kbps for member in members if is_relay(layout, member.index)} == {5_000}
 
 
+@pytest.mark.parametrize("peer_count", [100, 300, 1_000, 3_000])
+@pytest.mark.parametrize("inbound_percent", [20, 40, 60])
+def test_proposer_does_not_relay_and_is_fast_if_the_relays_are(peer_count, inbound_percent):
+    members = [
+        Member(i, b"", "", 0, UPLINKS_KBPS[i % 10], 0, "", i % 50 < inbound_percent // 2)
+        for i in range(peer_count)
+    ]
+    layout = build_layout(Registry(tuple(members)))
+    slowest_kbps = min(m.uplink_kbps for m in members if is_relay(layout, m.index))
+    proposer = next(layout.iterate_proposers(2))
+    assert not is_relay(layout, proposer) and members[proposer].uplink_kbps >= slowest_kbps
+
+
 @pytest.mark.parametrize("absent_count", [0, 10, 45])
 def test_each_slice_has_two_holders_and_none_substitutes_twice(absent_count):
     cell = build_layout(build_registry(1_000)).cells[0]

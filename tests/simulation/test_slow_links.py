@@ -1,5 +1,7 @@
 """Links on which the labels take longer than the failure detector's timeout."""
 
+from collections import Counter
+
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
@@ -93,16 +95,15 @@ def test_history_page_in_transit_is_not_repeated_after_another_decision():
 
 @pytest.mark.parametrize("stopped_count", [2, 4])
 def test_slow_proposal_is_sent_once_to_a_substitute_of_several_relays(stopped_count):
-    chunk_counts = []
-    for chunk_seconds in (0, 1.5):
-        simulation = start_slow_network(10, 0, chunk_seconds, relay_fanout=2)
-        simulation.stop_peers(simulation.chain.epoch.layout.ranked[:stopped_count])
-        simulation.scheduler.advance_time(1)
-        message_counts = count_sent_messages(simulation)
-        run_round(simulation, list_running_peers(simulation))
-        chunk_counts.append(message_counts[RelayChunk])
+    simulation, chunks = start_slow_network(10, 0, 1.5, relay_fanout=2), []
+    simulation.stop_peers(simulation.chain.epoch.layout.ranked[:stopped_count])
+    simulation.scheduler.advance_time(1)
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: chunks.extend(m for m in frame if isinstance(m, RelayChunk))
+    )
+    run_round(simulation, list_running_peers(simulation))
 
-    assert chunk_counts[0] == chunk_counts[1] > 0
+    assert set(Counter((chunk.node, chunk.index) for chunk in chunks).values()) == {1}
 
 
 @pytest.mark.parametrize("uninformed_count", [0, 4])

@@ -83,7 +83,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     """
     is_available = placement.reachable.build_mask(placement.index_limit) & placement.is_inbound
     cell = LazyCells(placement, is_available)[cell_index]
-    relays = placement.ranked[: (len(placement.ranked) - 1) // placement.relay_fanout]
+    relays = placement.ranked[: placement.relay_count]
     is_relay = np.isin(cell.holders, relays).tolist()
     members = placement.registry.members
 

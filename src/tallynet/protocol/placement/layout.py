@@ -20,6 +20,7 @@ from tallynet.consensus.quorum import QuorumRule
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
     NO_POSITION,
+    PROPOSER_COUNT,
     Indices,
     Mask,
     Placement,
@@ -30,7 +31,6 @@ from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
-PROPOSER_COUNT = 4  # the first workers propose in turn, and have no task while there are others
 # High-bandwidth peers that are tried for a lost relay before arbitrary, slower holders.
 # With 4, a loss of 30% of 1,000 peers puts some relay on a slow link in one case of three.
 RELAY_SUBSTITUTE_COUNT = 8
@@ -212,10 +212,9 @@ class Layout:
         self.cells = LazyCells(placement, self._is_available)
 
         self._fanout = placement.relay_fanout
-        self._relay_count = (peer_count - 1) // self._fanout
-        # The first positions are the workers and the inner nodes of the relay tree.
-        self._server_count = max(placement.worker_count, self._relay_count)
-        ranked = _swap_unavailable(placement.ranked, self._server_count, self._is_available)
+        self._relay_count = placement.relay_count
+        # The first positions are the workers, which include the inner nodes of the relay tree.
+        ranked = _swap_unavailable(placement.ranked, placement.worker_count, self._is_available)
         self._nodes = np.full(placement.index_limit, NO_POSITION, np.int32)  # by peer
         self._nodes[ranked] = np.arange(peer_count)
         # Unlike an array, a `memoryview` has elements of type `int`.
@@ -234,7 +233,8 @@ class Layout:
         placement, is_available = self.placement, self._is_available
         counts = np.bincount(placement.cell_indices[is_available], minlength=len(self.cells))
         return bool(
-            counts.min() >= placement.minimum_holder_count and counts.sum() >= self._server_count
+            counts.min() >= placement.minimum_holder_count
+            and counts.sum() >= placement.worker_count
         )
 
     def get_cell(self, voter: int) -> Cell | None:
@@ -245,7 +245,7 @@ class Layout:
     def iterate_workers(self, offset: int) -> Iterator[int]:
         """Yield peers that accept connections, starting with worker number `offset`.
 
-        Workers are counted from the slowest, since the fastest relay. Arbitrary holders follow
+        Workers are counted from the last, since the first ones relay. Arbitrary holders follow
         early, so that the search stays short when all high-bandwidth peers are lost.
         """
         yield self._workers[-1 - offset % len(self._workers)]

@@ -31,6 +31,7 @@ SMALL_NETWORK_PEER_COUNT = 16  # up to this size, low-bandwidth peers are holder
 LARGE_NETWORK_HOLDER_COUNT = 4_000
 HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for extra work
 MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of the labels
+PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
 NO_POSITION = -1
 
 Indices = NDArray[np.int32]
@@ -71,16 +72,16 @@ class Placement:
         self.index_limit = limit = len(members.is_inbound)
         is_registered = registry.indices.build_mask(limit)
         is_reachable = self.reachable.build_mask(limit)
-        peers = np.flatnonzero(is_registered).astype(np.int32)
         self.is_inbound: Mask = members.is_inbound & is_registered
         uplinks = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
         uplink_bits = np.frexp(uplinks)[1]  # the bit lengths
         # Reachable peers come first, then those that accept connections, then the faster ones.
-        ranks = (2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits
+        ranks = ((2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits).astype(np.int16)
 
         # The hash orders peers of equal rank, and does not depend on the other peers.
-        peers = peers[np.argsort(mix_integers(peers.astype(np.uint64)))]
-        self._by_rank: Indices = peers[np.argsort(ranks[peers].astype(np.int16), kind="stable")]
+        peers = _sort_by_hash(limit)
+        peers = peers[is_registered[peers]]
+        self._by_rank: Indices = peers[_sort_stably(ranks[peers])]
         is_fast = self.is_inbound & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
         candidate_count = _count_holder_candidates(
             int((is_reachable & self.is_inbound).sum()), int((is_reachable & is_fast).sum())
@@ -97,13 +98,12 @@ class Placement:
         self.high_bandwidth_count = compute_share(self.cell_holder_count, HIGH_BANDWIDTH_PERCENT)
         # The last high-bandwidth holders of a large cell lead in turn, and neither merge nor relay.
         self.leader_count = self.high_bandwidth_count // 12
-        self.worker_count = self.cell_count * (self.high_bandwidth_count - self.leader_count)
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
         self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
         strata = ranks.astype(np.int64) * len(members.cohort_names) + members.cohort_numbers
         for group in (holders, others):
-            group = group[np.argsort(strata[group], kind="stable")]
+            group = group[_sort_stably(strata[group])]
             self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
         self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
         is_holder = np.zeros(limit, np.bool_)
@@ -113,6 +113,15 @@ class Placement:
         # The relay tree has no more inner nodes than there are holders.
         minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
         self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[self.ranked])
+        self.relay_count = (len(peers) - 1) // self.relay_fanout
+        self.worker_count = max(
+            self.cell_count * (self.high_bandwidth_count - self.leader_count),
+            min(self.relay_count + PROPOSER_COUNT, len(holders)),
+        )
+        # A proposer sends as many copies of the labels as a relay, so the last workers are the
+        # fastest of those that do not relay.
+        free_workers = self.ranked[self.relay_count : self.worker_count]
+        free_workers[:] = free_workers[_sort_stably(-ranks[free_workers])]
 
     def list_voters(self, cell_index: int) -> Indices:
         """Return the voters of a cell, fastest first."""
@@ -124,7 +133,7 @@ class Placement:
 
         The first peers of this order relay and merge, so every cell gets an equal share of that.
         """
-        by_cell = holders[np.argsort(self.cell_indices[holders], kind="stable")]
+        by_cell = holders[_sort_stably(self.cell_indices[holders])]
         by_position = by_cell.reshape(self.cell_count, self.cell_holder_count).T
         stop = self.high_bandwidth_count
         start = stop - self.leader_count
@@ -132,7 +141,7 @@ class Placement:
             [by_position[:start], by_position[stop:], by_position[start:stop]], axis=None
         )
 
-    def _count_slices(self, ascending_ranks: NDArray[np.int64]) -> int:
+    def _count_slices(self, ascending_ranks: NDArray[np.int16]) -> int:
         """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
 
         The lost peers may all be holders. If holders are scarce, parity is at most 3 times the
@@ -148,23 +157,34 @@ class Placement:
         return max(1, self.minimum_holder_count // 4, min(holder_count // 2, surviving_count))
 
 
+@lru_cache(maxsize=1)
+def _sort_by_hash(index_limit: int) -> Indices:
+    return np.argsort(mix_integers(np.arange(index_limit, dtype=np.uint64))).astype(np.int32)
+
+
+def _sort_stably(keys: NDArray[np.integer[Any]]) -> NDArray[np.intp]:
+    """Return the stable order of `keys`. NumPy has a radix sort for types of up to 16 bits."""
+    keys = keys - keys.min(initial=0)
+    return np.argsort(keys.astype(np.min_scalar_type(keys.max(initial=0))), kind="stable")
+
+
 def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
     minimum = max(SMALL_NETWORK_PEER_COUNT, compute_share(inbound_count, MINIMUM_HOLDER_PERCENT))
     return max(1, min(minimum, inbound_count), fast_count)
 
 
 def _select_fanout(minimum: int, ranked_uplink_bits: NDArray[np.int32]) -> int:
-    """Return the fan-out with which the slowest inner node of the relay tree is done first."""
+    """Return the fan-out with which the slowest relay or proposer is done first."""
     slowest_bits = np.minimum.accumulate(np.minimum(ranked_uplink_bits, MAX_KBPS.bit_length()))
 
     def compute_duration(fanout: int) -> float:
-        relay_count = max(1, (len(slowest_bits) - 1) // fanout)
-        return math.ldexp(fanout, -int(slowest_bits[relay_count - 1]))
+        sender_count = (len(slowest_bits) - 1) // fanout + PROPOSER_COUNT
+        return math.ldexp(fanout, -int(slowest_bits[:sender_count][-1]))
 
     return min(range(minimum, MAX_FANOUT_FACTOR * minimum + 1), key=compute_duration)
 
 
-def _compute_loss_variance(ascending_ranks: NDArray[np.int64], cell_count: int) -> int:
+def _compute_loss_variance(ascending_ranks: NDArray[np.int16], cell_count: int) -> int:
     """Return the variance of one cell's share of a loss of the fastest peers.
 
     Cells have equal shares of each rank, so only the rank that is lost in part contributes.

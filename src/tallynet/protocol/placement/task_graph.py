@@ -19,7 +19,8 @@ from typing import NamedTuple
 
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.placement.layout import PROPOSER_COUNT, Layout
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import PROPOSER_COUNT
 from tallynet.tally.vector import split_range
 
 # A MERGE task receives about this many times the bytes that one task below it produces.
@@ -63,33 +64,39 @@ class _Stage:
         return len(self.part_bounds) - 1
 
 
+@lru_cache(maxsize=1)
+def _plan_stages(settings: Settings, cell_count: int, slice_count: int) -> list[_Stage]:
+    slice_bounds = split_range(0, settings.probe_count, slice_count)
+    stages = [_Stage(TaskKind.COUNT, list(range(cell_count + 1)), slice_bounds)]
+    first_worker = PROPOSER_COUNT
+
+    def add_stage(kind: TaskKind, group_bounds: list[int], part_bounds: list[int]) -> None:
+        nonlocal first_worker
+        stages.append(stage := _Stage(kind, group_bounds, part_bounds, first_worker))
+        first_worker += stage.group_count * stage.part_count
+
+    while (below := stages[-1]).group_count > 1:
+        group_count = -(-below.group_count // settings.merge_radix)
+        split_count = -(-below.group_count // (group_count * MERGE_LOAD_FACTOR))
+        bounds = [0]
+        for start, stop in itertools.pairwise(below.part_bounds):
+            bounds += split_range(start, stop, min(split_count, stop - start))[1:]
+        add_stage(TaskKind.MERGE, split_range(0, below.group_count, group_count), bounds)
+    bounds = stages[-1].part_bounds
+    stages.append(_Stage(TaskKind.LABEL, [0, 1], bounds))
+    while stages[-1].kind is TaskKind.LABEL or len(bounds) > 2:
+        bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
+        add_stage(TaskKind.GATHER, [0, 1], bounds)
+    return stages
+
+
 class TaskGraph:
     def __init__(self, settings: Settings, layout: Layout) -> None:
         self._layout = layout
-        slice_bounds = split_range(0, settings.probe_count, layout.slice_count)
-        cell_bounds = list(range(len(layout.cells) + 1))
-        self._stages = [_Stage(TaskKind.COUNT, cell_bounds, slice_bounds)]
-        self._worker_count = PROPOSER_COUNT
-        while (below := self._stages[-1]).group_count > 1:
-            group_count = -(-below.group_count // settings.merge_radix)
-            split_count = -(-below.group_count // (group_count * MERGE_LOAD_FACTOR))
-            bounds = [0]
-            for start, stop in itertools.pairwise(below.part_bounds):
-                bounds += split_range(start, stop, min(split_count, stop - start))[1:]
-            self._add_stage(TaskKind.MERGE, split_range(0, below.group_count, group_count), bounds)
-        self._tally_stage = len(self._stages) - 1
-        bounds = self._stages[-1].part_bounds
-        self.tally_part_starts = bounds[:-1]
-        self._stages.append(_Stage(TaskKind.LABEL, [0, 1], bounds))
-        while self._stages[-1].kind is TaskKind.LABEL or len(bounds) > 2:
-            bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
-            self._add_stage(TaskKind.GATHER, [0, 1], bounds)
+        self._stages = _plan_stages(settings, len(layout.cells), layout.slice_count)
+        self._tally_stage = [stage.kind for stage in self._stages].index(TaskKind.LABEL) - 1
+        self.tally_part_starts = self._stages[self._tally_stage].part_bounds[:-1]
         self.root = Task(len(self._stages) - 1, 0, 0)
-
-    def _add_stage(self, kind: TaskKind, group_bounds: list[int], part_bounds: list[int]) -> None:
-        stage = _Stage(kind, group_bounds, part_bounds, self._worker_count)
-        self._stages.append(stage)
-        self._worker_count += stage.group_count * stage.part_count
 
     def get_kind(self, task: Task) -> TaskKind:
         return self._stages[task.stage].kind
