@@ -54,6 +54,11 @@ def test_uplink_correction_waits_longer_in_a_larger_fleet(peer_count, height_cou
     assert rates == [1_000] * (height_count - 1) + [64]
 
 
+def test_higher_uplink_rates_wait_in_inverse_proportion_to_their_number():
+    fleet, uplinks = Fleet(1_000), dict.fromkeys(range(20), 8_000)
+    assert [fleet.decide(uplinks=uplinks) for _ in range(3)] == [False, False, True]
+
+
 def test_many_uplink_corrections_take_effect_at_once():
     assert Fleet(10_000).decide(uplinks=dict.fromkeys(range(501), 64))
 

@@ -5,15 +5,18 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import build_layout
+from tallynet.protocol.placement.placement import get_uplink_kbps
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.uplinks import Uplinks, decode_uplinks, encode_uplinks
 
 # The share of the peers that may have left or returned. A live fleet misses some 5% in each round,
 # and other ones each time, which makes a drift of 10%.
 MAX_DRIFT_PERCENT = 15
-MAX_CORRECTION_PERCENT = 5  # the share whose corrected uplink rates may wait
-# Corrected uplink rates wait until the placement is one height old for each this many peers. In a
-# large fleet, some rate changes in every round.
+# A rebalance costs each holder of a large fleet about 100 handshakes. So corrected uplink rates
+# wait until their share of the peers, times the placement's age in heights, exceeds this.
+MAX_CORRECTION_PERCENT = 5
+# A peer that is slower than its registered rate can delay every round. Its correction waits only
+# until the placement is one height old for each this many peers.
 PEERS_PER_CORRECTION_DELAY = 2_500
 
 
@@ -31,8 +34,8 @@ def plan_rebalance(
         decision.is_rebalance
         or decision.leaving != epoch.layout.leaving
         or 100 * len(changed) > MAX_DRIFT_PERCENT * peer_count
-        or 100 * len(uplinks) > MAX_CORRECTION_PERCENT * peer_count
-        or (uplinks and age * PEERS_PER_CORRECTION_DELAY >= peer_count)
+        or 100 * len(uplinks) * age > MAX_CORRECTION_PERCENT * peer_count
+        or (age * PEERS_PER_CORRECTION_DELAY >= peer_count and _has_lower_rate(epoch, uplinks))
         or not build_layout(
             settings, placement, decision.reachable, decision.leaving
         ).has_enough_replacements()
@@ -40,3 +43,8 @@ def plan_rebalance(
         encoded_uplinks = encode_uplinks(decode_uplinks(uplinks))
         return replace(decision, uplinks=encoded_uplinks, is_rebalance_requested=True)
     return decision
+
+
+def _has_lower_rate(epoch: Epoch, uplinks: Uplinks) -> bool:
+    members = epoch.registry.members
+    return any(kbps < get_uplink_kbps(members[peer]) for peer, kbps in uplinks.items())
