@@ -155,9 +155,10 @@ class UplinkMeter:
         offset = (cell.holders + cell.other_voters).index(self._index)
         offset += CANDIDATE_COUNT * self._measurement_count
         self._measurement_count += 1
-        holders = dict.fromkeys(
-            (*rotate_items(cell.holders[: cell.high_bandwidth_count], offset), *cell.holders)
-        )
+        # A downlink is several times an uplink, so only a fast peer needs a fast target.
+        fast_holders = cell.holders[: cell.high_bandwidth_count]
+        targets = fast_holders if self._index in fast_holders else cell.holders
+        holders = dict.fromkeys((*rotate_items(targets, offset), *cell.holders))
         peers = [p for p in holders if p != self._index and p not in self._detector.suspected]
         # Every voter is connected to these, so they would answer first, and get every sample.
         leaders = cell.list_connected_leaders(self._history.height)
