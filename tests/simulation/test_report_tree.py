@@ -10,6 +10,7 @@ from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.services.routing.router import Router
 from tallynet.simulation.network import Cut
 from tests.simulation.support import (
+    admit_votes,
     count_sent_messages,
     deliver_message,
     run_round,
@@ -99,6 +100,16 @@ def test_proposer_gets_reports_only_as_merged_by_its_children(simulation):
     simulation.hooks.on_send.append(record_frame)
     run_round(simulation, range(PEER_COUNT))
     assert 1 < max(covered_cells) <= CELL_COUNT // 2
+
+
+def test_quorum_reaches_the_proposer_between_two_progress_reports(simulation):
+    cells = [list(cell.voters) for cell in simulation.chain.epoch.layout.cells]
+    proposer = simulation.nodes[list_path(simulation, 0)[-1]].process.peer
+    for position in range(4):  # of 6 voters in each cell
+        assert not proposer._attempt._proposer.supervisor.has_quorum
+        admit_votes(simulation, [voters[position] for voters in cells])
+    simulation.scheduler.advance_time(0.3)
+    assert proposer._attempt._proposer.supervisor.has_quorum
 
 
 def test_losses_of_one_group_reach_the_proposer_as_one_message(simulation):

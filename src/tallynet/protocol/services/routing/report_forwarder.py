@@ -17,12 +17,14 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.reports import CellReport, CloseRequest, InputLost, RouteRefused
+from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 
 # The minimum time between two reports of one node, if more than the admitted votes have changed.
-# Otherwise it is `Timing.progress_interval_seconds`.
 STATE_REPORT_INTERVAL_SECONDS = 0.05
+# Otherwise, so many children of a node report in each `Timing.progress_interval_seconds`.
+PROGRESS_REPORT_COUNT = 2
 
 _Node = tuple[int, PeerSet]  # a level and a group
 
@@ -58,6 +60,7 @@ class ReportForwarder:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
+        self._quorum_percent = environment.identity.settings.quorum_percent
         self._timing = environment.identity.timing
         self._detector = detector
         self._height = epoch.height
@@ -78,6 +81,9 @@ class ReportForwarder:
         old, new = merged.state, merge_reports(self._layout, merged.state, report)
         if replace(old, admitted=new.admitted) != new:
             merged.change_time, merged.has_unsent_change = now, True
+        # The proposer starts the straggler timeout at the quorum, which the groups reach together.
+        if len(old.admitted) < self._compute_quorum_share(key[0]) <= len(new.admitted):
+            merged.has_unsent_change = True
         merged.state, merged.expiry = new, now + self._timing.demand_lease_seconds
         unsent = merged.unsent
         merged.unsent = report if unsent is None else merge_reports(self._layout, unsent, report)
@@ -140,6 +146,17 @@ class ReportForwarder:
     def _get_node(self, level: int, cells: PeerSet) -> _Node:
         return level, self._router.get_group(level, cells.get_lowest())
 
+    def _compute_quorum_share(self, node: _Node) -> int:
+        """Cells have equal numbers of voters, to within two."""
+        voter_count = len(self._layout.ranked) * len(node[1]) // len(self._layout.cells)
+        return compute_share(voter_count, self._quorum_percent)
+
+    def _compute_progress_interval(self, node: _Node) -> float:
+        (level, group), router, timing = node, self._router, self._timing
+        sibling_count = len(router.get_group(level + 1, group.get_lowest())) / len(group)
+        interval = timing.progress_interval_seconds * max(1, sibling_count / PROGRESS_REPORT_COUNT)
+        return min(interval, timing.max_retry_delay_seconds)
+
     def _advance_reports(self, key: tuple[_Node, PeerSet]) -> None:
         merged, (node, skipped) = self._reports[key], key
         state = merged.state
@@ -154,9 +171,9 @@ class ReportForwarder:
         destination = (recipient, self._detector.get_session(recipient))
         if destination != merged.destination:
             merged.destination, merged.unsent, merged.has_unsent_change = destination, state, True
-        interval = self._timing.progress_interval_seconds
-        if merged.has_unsent_change:
-            interval = STATE_REPORT_INTERVAL_SECONDS
+        interval = STATE_REPORT_INTERVAL_SECONDS
+        if not merged.has_unsent_change:
+            interval = self._compute_progress_interval(node)
         if merged.unsent is not None and self._clock.check_deadline(merged.send_time + interval):
             self._router.send_report(recipient, merged.unsent)
             if not skipped:
