@@ -128,10 +128,17 @@ async def test_reordered_dials_and_evictions_lose_and_reorder_nothing(seed, link
             assert [frame for peer, frame in endpoint.frames if peer == sender] == frames
 
 
+@pytest.mark.parametrize(
+    "limits",
+    [
+        {"link_count": 2, "minimum_idle_seconds": 0.01},
+        {"link_count": 1, "peak_link_count": 2, "minimum_idle_seconds": 3_600},
+    ],
+)
 @run_async
-async def test_longest_idle_connections_are_closed_without_failure():
+async def test_longest_idle_connections_are_closed_without_failure(limits):
     network = create_network(5, outbound_only=[1])
-    hub = await start_endpoint(network, 0, link_count=2, minimum_idle_seconds=0.01)
+    hub = await start_endpoint(network, 0, **limits)
     others = [await start_endpoint(network, index) for index in range(1, 5)]
     for other in others:
         await exchange_frame(other, hub)

@@ -7,6 +7,7 @@ from typing import Literal, Protocol, TypeVar
 import msgspec
 from cryptography.exceptions import InvalidTag
 from msgspec import Struct
+from noise.backends.default.keypairs import KeyPair25519
 from noise.connection import Keypair, NoiseConnection
 from noise.exceptions import NoiseValueError
 
@@ -91,7 +92,7 @@ class Authenticator:
         self.member = member
         self.get_membership = get_membership
         self._read_removal = read_removal
-        self._private_key = private_key
+        self._key_pair = KeyPair25519.from_private_bytes(private_key)  # costs a multiplication
         self._get_keyring = get_keyring
         self._first_keyring = Keyring.from_genesis(genesis)
         self._key_orders = key_orders
@@ -179,7 +180,7 @@ class Authenticator:
     def _create_noise(self) -> NoiseConnection:
         noise = NoiseConnection.from_name(NOISE_PROTOCOL_NAME)
         noise.set_prologue(self.preamble + self._genesis_digest)
-        noise.set_keypair_from_private_bytes(Keypair.STATIC, self._private_key)
+        noise.noise_protocol.keypairs["s"] = self._key_pair
         return noise
 
     def _is_enrolled(self, request: Request, public_key: bytes) -> bool:

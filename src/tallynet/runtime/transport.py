@@ -12,7 +12,7 @@ normally exited. If it dials again, two processes share a key, and it is told to
 """
 
 import asyncio
-import heapq
+import itertools
 import math
 import os
 import time
@@ -238,6 +238,8 @@ class Transport:
             link.has_lost_frames = True
         link.established.append(connection)
         self._advance_link(link)
+        if len(self._links) > self.limits.peak_link_count:
+            self._evict_links(self.limits.peak_link_count, idle_seconds=0)
         self._schedule_eviction()
         self._start_warm_up_dials()
         if link.has_lost_frames:
@@ -432,21 +434,24 @@ class Transport:
 
     def _evict_idle_links(self) -> None:
         self._eviction_timer = None
-        idle_time = time.monotonic() - self.limits.minimum_idle_seconds
+        self._evict_links(self._max_link_count, self.limits.minimum_idle_seconds)
+        self._schedule_eviction()
+
+    def _evict_links(self, link_count: int, idle_seconds: float) -> None:
+        """Close the least recently used links above `link_count` that are idle for that long."""
+        idle_time = time.monotonic() - idle_seconds
         open_links = [
             link
             for link in self._links.values()
             if link.established and not link.established[0].is_closing
         ]
         # A peer that cannot be dialled keeps its connection, which is the only way to reach it.
-        candidates = [
+        candidates = (
             link
-            for link in open_links
+            for link in sorted(open_links, key=lambda link: link.last_use_time)
             if link.last_use_time <= idle_time
             and not link.established[0].get_queued_bytes()
             and self._find_dialable_member(link.peer) is not None
-        ]
-        excess_count = len(open_links) - self._max_link_count
-        for link in heapq.nsmallest(excess_count, candidates, key=lambda link: link.last_use_time):
+        )
+        for link in itertools.islice(candidates, max(0, len(open_links) - link_count)):
             self._close_link(link)
-        self._schedule_eviction()
