@@ -29,7 +29,7 @@ class TransportLimits:
     link_count: int = 400
     # Above this number, they are disconnected at once, however briefly they have been idle.
     peak_link_count: int = 480
-    # `link_count` for an outbound-only peer. It is lower because the other side never disconnects one.
+    # `link_count` for an outbound-only peer, which the other side never disconnects.
     outbound_only_link_count: int = 32
     # At most this many connections that no frame needs yet are being opened at a time. After a
     # rebalance, every holder needs about 100, and handshakes that queue for a core time out.
