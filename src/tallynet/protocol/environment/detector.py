@@ -219,6 +219,7 @@ class FailureDetector:
     def handle_connection_failure(self, peer: int) -> None:
         if peer in self.suspected:  # the first failure may be the reset of a single connection
             self._failure_times[peer] = self._clock.now
+            self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
         elif peer != self._index:
             self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             self._watches.pop(peer, None)  # the next watch pings at once

@@ -2,8 +2,8 @@
 
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
-other one, and counts the slice too if that one is overdue. None of this is done for large votes,
-for which the links have no spare capacity. See journal/hedges.md.
+other one, and counts the slice too if that one is overdue. For large votes the links have no spare
+capacity, so the standby does nothing. See journal/hedges.md.
 """
 
 import math
@@ -54,8 +54,8 @@ class SliceStandby:
         self._activity_time = self._closed_time = math.inf
 
     def set_absent_peers(self, absent: PeerSet) -> None:
-        if (absent := absent & self._cell.rule.members) != self._absent:
-            self._absent = absent
+        previous, self._absent = self._absent, absent
+        if absent & self._cell.rule.members != previous & self._cell.rule.members:
             self._assign_slices()
 
     def set_admissions(self, admissions: Admissions) -> None:
@@ -73,9 +73,9 @@ class SliceStandby:
             or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
         ):
             return
-        if not self._store.allows_hedges:
-            return
         for slice_index, assignment in self._assignments.items():
+            if not (assignment.executor == self._index or self._store.allows_hedges):
+                continue
             self._fill_gaps(slice_index, assignment)
             if assignment.executor == self._index or (
                 is_ending and self._is_executor_overdue(assignment)
@@ -85,7 +85,7 @@ class SliceStandby:
     def _assign_slices(self) -> None:
         cell, previous = self._cell, self._assignments or {}
         self._assignments = {}
-        if 100 * len(self._absent) > MAX_ABSENT_PERCENT * len(cell.holders):
+        if 100 * len(self._absent & cell.rule.members) > MAX_ABSENT_PERCENT * len(cell.holders):
             return
         for slice_index in range(cell.slice_count):
             if self._index in (holders := cell.list_slice_holders(slice_index, self._absent)):

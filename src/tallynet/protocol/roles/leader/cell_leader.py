@@ -45,6 +45,7 @@ from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
+from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
 from tallynet.protocol.services.routing.blocked_proposers import (
     MAX_BACKUP_PROPOSER_COUNT,
@@ -84,6 +85,9 @@ class CellLeader:
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
         self._presence = VoterPresence(environment, detector, epoch, cell)
+        self._predecessors = PredecessorWatch(
+            environment, detector, cell.iterate_leaders(epoch.height)
+        )
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
         self._uplinks: Uplinks = {}
@@ -179,6 +183,9 @@ class CellLeader:
 
     def check_timeouts(self) -> None:
         self._probe_leader()
+        is_awaited = self._store.fragments and not (self._is_leading or self._has_proposal())
+        if is_awaited and self._predecessors.check_predecessors():
+            self._take_role()
         if not self._is_voting:
             return
         self._clock.schedule_tick()

@@ -78,6 +78,7 @@ class Proposer:
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
+        self._has_quorum = True  # according to the cells' reports, at the last check
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
 
     def warm_up(self) -> None:
@@ -114,6 +115,7 @@ class Proposer:
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
+        self._renew_ballot()
         leader = self._leader
         if leader is not None and not leader.entries:
             if self._is_poll_complete and self._changes.removal_time <= self._request_time:
@@ -122,6 +124,15 @@ class Proposer:
             self._propose_decision(leader)
         if self._needs_poll() and self._clock.check_deadline(self._ballots.start_time):
             self._start_poll()
+
+    def _renew_ballot(self) -> None:
+        """Repeat phase 1 after a partition, in which the other side has started higher ballots.
+
+        A proposal would otherwise find that out only after its labels have been sent.
+        """
+        had_quorum, self._has_quorum = self._has_quorum, self.supervisor.is_quorum_reachable
+        if had_quorum and not self._has_quorum and self._leader and not self._leader.entries:
+            self._abandon_ballot()
 
     def _refuse_if_blocked(self, sender: int, cells: PeerSet) -> None:
         if self._is_blocked:

@@ -32,6 +32,7 @@ from tallynet.protocol.placement.delegation import (
     MAX_BATCHED_SLICE_BYTES,
     get_delegates,
     iterate_delegates,
+    needs_delegate,
 )
 from tallynet.protocol.placement.layout import Cell, rotate_items
 from tallynet.protocol.records.cell_log import VoteId
@@ -41,9 +42,11 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
 
 SPARE_FRAGMENT_COUNT = 4
+# One peer fetches at most this much for unfinished rebuilds, or one vote. Later ones wait.
+MAX_REBUILD_BYTES = 400_000
 
 
-@dataclass
+@dataclass(eq=False)
 class Rebuild:
     voter: int
     vote_id: VoteId | None  # None: any vector of the voter
@@ -60,6 +63,11 @@ class Rebuild:
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
+
+    @property
+    def is_pending(self) -> bool:
+        """Whether it counts toward `MAX_REBUILD_BYTES`. Most searches find no fragment."""
+        return self.vote is None and self.vote_id is not None and not self.is_lost
 
 
 class FragmentReconstruction:
@@ -104,16 +112,19 @@ class FragmentReconstruction:
         cell = self._store.get_voter_cell(voter)
         current = self._sources.get(key := (voter, self._store.current_height))
         request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
-        source = self._detector.select_substitute(
+        source = self._store.select_source(
             self._iterate_sources(cell, voter, vote_id),
             None if current in self._refusers else current,
-            request_time if self._store.allows_hedges else None,
+            request_time,
+            unreachable,
         )
         if source is None:
             self._report_exhausted_sources(voter)
             return
         self._sources[key] = source
-        if self._retries.should_transmit((voter, fragment_index), source):
+        if self._detector.watch_peer(source) and self._retries.should_transmit(
+            (voter, fragment_index), source
+        ):
             request = RestoreRequest(
                 self._store.current_height,
                 self._epoch.height,
@@ -141,7 +152,8 @@ class FragmentReconstruction:
                     and decode_vote(self._codec, saved.slices, vote_id) is not None
                 ):
                     rebuild.vote = (vote_id, saved.slices)
-            self._request_fragments(rebuild)
+            if rebuild not in self._list_queued_rebuilds():
+                self._request_fragments(rebuild)
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
         return rebuild
 
@@ -181,8 +193,16 @@ class FragmentReconstruction:
     def check_timeouts(self) -> None:
         now = self._clock.now
         self._rebuilds = {key: item for key, item in self._rebuilds.items() if now < item.expiry}
+        queued = set(self._list_queued_rebuilds())
         for rebuild in self._rebuilds.values():
-            self._request_fragments(rebuild)
+            if rebuild not in queued:
+                self._request_fragments(rebuild)
+
+    def _list_queued_rebuilds(self) -> list[Rebuild]:
+        """Return those above the budget. A failed rebuild keeps its share until it expires."""
+        pending = [rebuild for rebuild in self._rebuilds.values() if rebuild.is_pending]
+        vote_bytes = self._store.estimate_fragment_bytes(0, b"") * self._epoch.layout.slice_count
+        return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
 
     def _iterate_sources(self, cell: Cell, voter: int, vote_id: VoteId) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
@@ -194,9 +214,11 @@ class FragmentReconstruction:
         has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)
         # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
         is_current = epoch.height == self._store.current_height
-        if is_current and has_delegate and (is_small or not member.accepts_inbound):
+        # A slow voter needs seconds for the handshakes and slices that a mass dropout asks of it.
+        is_slow = is_current and not is_small and needs_delegate(member, cell)
+        if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
-        if member.accepts_inbound or voter == self._index:
+        if (member.accepts_inbound and not is_slow) or voter == self._index:
             yield voter
         yield from holders
         yield voter  # an outbound-only one may be connected
@@ -258,10 +280,12 @@ class FragmentReconstruction:
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
         rebuild.is_lost = len(rebuild.answered.intersection(rebuild.cell.holders)) >= quorum
         if not rebuild.is_lost:  # the cause may be this peer's own links
-            for peer in dict.fromkeys(peer for peer, _ in rebuild.requests):
+            refused = [rebuild, *self._list_queued_rebuilds()]
+            for peer in dict.fromkeys(peer for item in refused for peer, _ in item.requests):
                 self._outbox.count_mark(Mark.RESTORE_REFUSED)
                 self._send_reply(peer, rebuild.voter, [])
-            rebuild.requests.clear()
+            for item in refused:
+                item.requests.clear()
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
         is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
         rebuild.resume_time = (
@@ -274,6 +298,7 @@ class FragmentReconstruction:
             if slices := rebuild_slices(self._codec, rebuild.cell, fragments, vote_id):
                 self._outbox.count_mark(Mark.VOTE_REBUILT)
                 rebuild.vote, rebuild.fragments = (vote_id, slices), {}
+                self._clock.schedule_check(self._clock.now)  # for a queued one
                 return
 
     def _answer_requests(self, rebuild: Rebuild) -> None:

@@ -204,6 +204,8 @@ class TaskRunner:
         self._clock.schedule_tick()
         if job in self._counting_jobs:
             assert job.task is not None
+            if not job.is_substitute_allowed and self._get_owner(job.task) != self._index:
+                return
             self._store.fetch_closed_set(self._epoch.layout.cells[job.task.group])
             for voter, vote_id in job.missing_votes or ():
                 if self._store.get_fragment(voter, vote_id, job.task.part) is None:
@@ -215,22 +217,26 @@ class TaskRunner:
                 self._request_input(job, edge)
 
     def _request_input(self, job: _Job, edge: Edge) -> None:
-        height, unreachable = self._epoch.height, job.unreachable
+        key = (edge, self._store.current_height)  # a decision can change the candidates
         if job.is_substitute_allowed:
             candidates = self._store.custody.iterate_executors(edge.task)
-            key = (edge, self._store.current_height)  # a decision can change the candidates
-            executor = self._detector.select_substitute(
-                candidates,
-                job.executors.get(key),
-                job.demand_start if self._store.allows_hedges else None,
+            executor = self._store.select_source(
+                candidates, job.executors.get(key), job.demand_start, job.unreachable
             )
             if executor is None:
                 if self._graph.get_kind(edge.task) is TaskKind.COUNT:
                     self._store.report_loss(self._epoch.layout.cells[edge.task.group])
                 return
             job.executors[key] = executor
-        elif not self._detector.watch_peer(executor := self._get_owner(edge.task)):
-            return
+        else:
+            executor = self._get_owner(edge.task)
+            if (substitute := job.executors.pop(key, executor)) != executor:
+                self._send_request(job, edge, substitute)  # it stops
+        if self._detector.watch_peer(executor):
+            self._send_request(job, edge, executor)
+
+    def _send_request(self, job: _Job, edge: Edge, executor: int) -> None:
+        height, unreachable = self._epoch.height, job.unreachable
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:
             unreachable &= self._epoch.layout.cells[edge.task.group].voters
         # A changed request is sent at once.

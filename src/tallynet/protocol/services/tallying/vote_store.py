@@ -1,10 +1,11 @@
 """What this peer stores of one attempt's votes: fragments and closed sets."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from random import Random
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.vote_ids import read_archived_set
@@ -97,6 +98,26 @@ class VoteStore:
         fragment_bytes = self.estimate_fragment_bytes(0, b"")
         is_current = self.epoch.height == self._history.height
         return is_current and is_replicated(fragment_bytes, self.epoch.layout.slice_count)
+
+    def select_source(
+        self, candidates: Iterable[int], current: int | None, wait_start: float, absent: PeerSet
+    ) -> int | None:
+        """Return the peer to ask for data that the first candidate has, and others must recreate.
+
+        This peer's suspicion may predate the end of a partition. So the first candidate is skipped
+        only if a leader lists it in `absent`, or if it has failed or stayed silent since
+        `wait_start`. Until then it is returned although it is suspected, and the caller waits.
+        """
+        detector, iterator, allows_hedges = self._detector, iter(candidates), self.allows_hedges
+        if (first := next(iterator, None)) is None:
+            return None
+        if first in detector.suspected and not self._is_absent(first, wait_start, absent):
+            detector.watch_peer(first)
+            return first
+        candidates = itertools.chain([first], iterator)
+        return detector.select_substitute(
+            candidates, current, wait_start if allows_hedges else None
+        )
 
     def estimate_fragment_bytes(self, voter: int, vote_id: VoteId) -> int:
         """Return the size of a stored fragment of the vote, else of another vote, else 0."""
@@ -208,6 +229,17 @@ class VoteStore:
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
+
+    def _is_absent(self, peer: int, wait_start: float, absent: PeerSet) -> bool:
+        if peer in absent or self._detector.has_failed_since(peer, wait_start):
+            return True
+        current = self._history.epoch
+        if self.epoch.height < current.height and peer not in current.layout.reachable:
+            return True
+        timeout = self._timing.ping_timeout_seconds
+        if self.allows_hedges:
+            timeout = self._detector.hedge_timeout_seconds
+        return self._clock.check_deadline(wait_start + timeout)
 
     def _create_fetch(self, cell: Cell) -> Fetch:
         height = self.epoch.height
