@@ -131,6 +131,47 @@ def test_status_names_a_round_until_its_fragments_are_on_the_disk():
     assert simulation.nodes[0].storage.read_rows(Table.FRAGMENT, height)
 
 
+def wipe_without_repair(simulation, peers):
+    """Wipe `peers` in turn, while none can copy the last final round."""
+    height = simulation.chain.epoch.height - 1
+
+    def lose_requests(_, __, frame):
+        frame[:] = [m for m in frame if getattr(m, "subject_height", None) != height]
+
+    simulation.hooks.on_send.insert(0, lose_requests)
+    for peer in peers:
+        simulation.wipe_peer(peer)
+        start_peers(simulation, [peer])
+        run_round(simulation, list_running_peers(simulation))  # it counts in quorums again
+    simulation.hooks.on_send.remove(lose_requests)
+
+
+@pytest.mark.parametrize("wiped_count", [4, 5])  # with 5, the closed set is lost too
+def test_lost_tally_does_not_keep_the_status_set(wiped_count):
+    simulation = start_servers_and_phones(5, 2)
+    run_round(simulation, range(7))
+    wipe_without_repair(simulation, range(wiped_count))
+
+    for peer in range(5):
+        wait_for_repair(simulation, peer)
+    assert bool(simulation.count_marks()[Mark.REPAIR_ABANDONED]) is (wiped_count == 4)
+    read_tally(simulation, 6, simulation.last_final_round)
+
+
+def test_tally_is_not_given_up_while_a_holder_that_can_restore_it_is_offline():
+    simulation = start_network(10, FIXED_RATES)  # a vote needs 5 fragments
+    run_round(simulation, range(10))
+    simulation.stop_peers([8, 9])
+    wipe_without_repair(simulation, range(4))
+    simulation.scheduler.advance_time(120)
+    assert get_status(simulation, 0).first_missing_round == 1
+
+    start_peers(simulation, [8, 9])
+    wait_for_repair(simulation, 0)
+    assert not simulation.count_marks()[Mark.REPAIR_ABANDONED]
+    read_tally(simulation, 0, 1)
+
+
 @pytest.mark.parametrize("server_count", [1, 3])
 def test_data_stays_readable_while_each_server_is_replaced_by_a_new_one(server_count):
     simulation = start_servers_and_phones(server_count, 4)

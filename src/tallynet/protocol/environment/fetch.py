@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.base import Message
@@ -27,7 +28,7 @@ class Fetch:
         self._build_request = build_request
         self._retries = detector.create_retries()
         self._refused = {self._index}
-        self._has_failed = False
+        self.silent_sources: PeerSet | None = None  # those without an answer at the last failure
         self._resume_time = self._expiry = self._clock.now
 
     @property
@@ -43,15 +44,15 @@ class Fetch:
         self.send_request()
 
     def send_request(self) -> None:
-        if self._has_failed:
+        if self.silent_sources is not None:
             self._on_failure()
         if not self._clock.check_deadline(self._resume_time):
             return
         sources = (peer for peer in self._iterate_sources() if peer not in self._refused)
         if (source := self._detector.select_peer(sources)) is None:
+            self.silent_sources = PeerSet.from_indices(set(self._iterate_sources()) - self._refused)
             self._refused = {self._index}
             self._resume_time = self._clock.now + self._timing.retry_delay_seconds
-            self._has_failed = True
             self._clock.schedule_tick()
         elif self._retries.should_transmit(None, source):
             self._outbox.send_message(source, self._build_request())

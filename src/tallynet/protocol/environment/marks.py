@@ -54,6 +54,7 @@ class Mark(enum.Enum):
     CELL_LOG_RECOVERED = enum.auto()
     FRAGMENT_REPAIRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
+    REPAIR_ABANDONED = enum.auto()
     SLICE_UNDECODABLE = enum.auto()
     # The others need a peer that does not follow the protocol.
     PROPOSAL_REFUSED = enum.auto()

@@ -3,12 +3,12 @@
 That share is the labels of all final rounds; its fragments of the retained rounds, including those
 of holders that are gone; and, after a restart, its cell's logs and fragments of the open round.
 While any of it may be missing, the status says so, and the removal of a holder waits. An
-outbound-only peer has no share.
+outbound-only peer has no share, and no peer has a share of a vote that is proven lost.
 """
 
 from dataclasses import dataclass, field
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
@@ -25,7 +25,7 @@ from tallynet.protocol.roles.maintenance.repair_queue import Assignment, RepairQ
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
-# One transfer requests about this many bytes, or one fragment, so a round queues behind no more.
+# The smallest transfer requests about this many bytes, or one fragment. A long repair scales it up.
 TRANSFER_BYTES = 16_000
 MAX_TRANSFER_FRAGMENT_COUNT = 16
 # The CPU time to examine one height: to read its fragments, and to build its layout.
@@ -41,6 +41,7 @@ class _Job:
     assignments: list[Assignment]
     recovery: LogRecovery | None  # for an attempt of the open round, which may have no closed set
     requested: list[FragmentKey] = field(default_factory=list)  # in the current transfer
+    lost: set[FragmentKey] = field(default_factory=set)
     is_syncing: bool = False
 
 
@@ -111,7 +112,9 @@ class Repair:
             return
         self._backfill_labels()
         self._queue.check_timeouts()
-        if self._queue.rounds and self._fragment_budget.check_pause():
+        if not self._queue.rounds:
+            self._fragment_budget.reset_scale()
+        elif self._fragment_budget.check_pause():
             if self._job is None:
                 self._job = self._start_job(next(iter(self._queue.rounds)))
             if self._queue.defer_height(self._job.height, self._job.assignments):
@@ -154,10 +157,13 @@ class Repair:
             self._finish_job(job)
         elif missing and job.requested and not set(job.requested).intersection(missing):
             data = self._height_states.get_store(job.height).get_fragment(*job.requested[0])
-            self._fragment_bytes, job.requested = len(data or b"") + 1, []
+            budget.adjust_scale(is_full=len(job.requested) >= self._compute_transfer_count())
+            self._fragment_bytes = len(data) if data else self._fragment_bytes
+            job.requested = []
             self._record_progress(job.height)
             budget.end_transfer()
         elif budget.is_transfer_overdue:
+            budget.reset_scale()
             self._queue.postpone_height(job.height)
             self._job = None
             budget.end_transfer()
@@ -175,9 +181,11 @@ class Repair:
                 votes = store.fetch_closed_set(cell)
             else:
                 votes = job.recovery.fetch_admissions()
+            if votes is None and self._is_loss_proven(store, store.get_silent_sources(cell)):
+                continue
             if votes is None:
                 return None
-            keys = ((*vote, fragment_index) for vote in votes.items())
+            keys = {(*vote, fragment_index) for vote in votes.items()} - job.lost
             missing += [key for key in keys if store.get_fragment(*key) is None]
         return missing
 
@@ -186,11 +194,29 @@ class Repair:
             return
         if not job.requested:
             self._outbox.count_mark(Mark.FRAGMENT_REPAIRED)
-            count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES // self._fragment_bytes)
-            job.requested = sorted(missing)[: max(1, count)]  # all fragments of a vote together
-        for key in job.requested:
-            if key in missing:
-                height_state.reconstruction.request_fragment(*key, NO_PEERS)
+            # All fragments of a vote are requested together.
+            job.requested = sorted(missing)[: self._compute_transfer_count()]
+        store = self._height_states.get_store(job.height)
+        # The source of a lost vote stays silent, so this peer asks the holders itself.
+        is_loss_likely = job.lost or self._fragment_budget.is_transfer_stalled
+        for key in sorted(set(job.requested).intersection(missing)):
+            height_state.reconstruction.request_fragment(*key, NO_PEERS)
+            if is_loss_likely and store.custody.is_final:
+                rebuild = height_state.reconstruction.rebuild_vote(*key[:2])
+                if rebuild.vote is None and self._is_loss_proven(store, rebuild.silent_sources):
+                    self._outbox.count_mark(Mark.REPAIR_ABANDONED)
+                    job.lost.add(key)
+
+    def _compute_transfer_count(self) -> int:
+        count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES / self._fragment_bytes)
+        return max(1, int(count * self._fragment_budget.scale))
+
+    def _is_loss_proven(self, store: VoteStore, silent_sources: PeerSet | None) -> bool:
+        """Return whether a failed search was answered by every source that can still return."""
+        if silent_sources is None or not store.custody.is_final:
+            return False
+        members = self._history.epoch.registry.members
+        return not any(peer in members and members.is_inbound[peer] for peer in silent_sources)
 
     def _finish_job(self, job: _Job) -> None:
         def handle_sync() -> None:

@@ -1,7 +1,8 @@
 """Limits background transfers to a share of the link, without knowing the link's rate.
 
 Each transfer is followed by a pause in proportion to its duration. So repair slows down by itself
-on a slow or busy link, and when its sources are overloaded.
+on a slow or busy link, and when its sources are overloaded. A short transfer consists of round
+trips, in which the link is idle, so transfers grow until they last `TARGET_TRANSFER_SECONDS`.
 """
 
 import math
@@ -9,7 +10,10 @@ import math
 from tallynet.protocol.environment.environment import Environment
 
 TRANSFER_TIME_PERCENT = 25
+TARGET_TRANSFER_SECONDS = 1.0
+MAX_TRANSFER_SCALE = 16
 MIN_POLL_INTERVAL_SECONDS = 0.02
+POLL_INTERVAL_SHARE = 0.25  # of the transfer's age, which it overstates by at most that much
 
 
 class RepairBudget:
@@ -18,6 +22,11 @@ class RepairBudget:
         self._timing = environment.identity.timing
         self._start_time = math.inf  # of the transfer in progress
         self._resume_time = self._clock.now
+        self.scale = 1.0  # the size of the next transfer, as a multiple of the smallest
+
+    @property
+    def is_transfer_stalled(self) -> bool:
+        return self._clock.now > self._start_time + self._timing.max_retry_delay_seconds
 
     @property
     def is_transfer_overdue(self) -> bool:
@@ -31,8 +40,18 @@ class RepairBudget:
         """Begin a transfer unless one is in progress, and schedule a check of its result."""
         now = self._clock.now
         self._start_time = min(self._start_time, now)
-        self._clock.schedule_check(now + max(MIN_POLL_INTERVAL_SECONDS, now - self._start_time))
+        interval = POLL_INTERVAL_SHARE * (now - self._start_time)
+        self._clock.schedule_check(now + max(MIN_POLL_INTERVAL_SECONDS, interval))
         self._clock.schedule_tick()
+
+    def adjust_scale(self, is_full: bool) -> None:
+        """Call it before `end_transfer`. Only a transfer that had the whole size can raise it."""
+        duration = max(self._clock.now - self._start_time, MIN_POLL_INTERVAL_SECONDS)
+        factor = min(TARGET_TRANSFER_SECONDS / duration, 2 if is_full else 1)
+        self.scale = min(max(self.scale * factor, 1), MAX_TRANSFER_SCALE)
+
+    def reset_scale(self) -> None:
+        self.scale = 1.0
 
     def end_transfer(self, cpu_seconds: float = 0.0) -> None:
         """`cpu_seconds` is work that the clock has not shown."""

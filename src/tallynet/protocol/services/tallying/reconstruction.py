@@ -55,6 +55,7 @@ class Rebuild:
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
     has_failed: bool = False  # each source has answered or is unreachable, at least once
     is_lost: bool = False  # it has failed, although a quorum of the holders answered
+    silent_sources: PeerSet | None = None  # those that had not answered at the last failure
     expiry: float = 0.0
     resume_time: float = 0.0
     fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
@@ -259,9 +260,12 @@ class FragmentReconstruction:
 
     def _select_holders(self, rebuild: Rebuild, sources: Iterable[int]) -> list[int]:
         """Return those to ask: as many as are needed and a few more, and one for each late one."""
-        needed_count = rebuild.cell.slice_count + SPARE_FRAGMENT_COUNT
+        spare_count = SPARE_FRAGMENT_COUNT
+        if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
+            spare_count = min(spare_count, math.ceil(rebuild.cell.slice_count / spare_count))
+        needed_count = rebuild.cell.slice_count + spare_count
         needed_count -= max(map(len, rebuild.fragments.values()), default=0)
-        needed_count, pending = max(needed_count, SPARE_FRAGMENT_COUNT), []
+        needed_count, pending = max(needed_count, spare_count), []
         for peer in dict.fromkeys(sources):
             if peer not in rebuild.answered and self._detector.watch_peer(peer):
                 pending.append(peer)
@@ -277,6 +281,8 @@ class FragmentReconstruction:
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""
         rebuild.has_failed = True
+        sources = {*rebuild.cell.holders, *self._store.iterate_repairers(rebuild.cell)}
+        rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.answered)
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
         rebuild.is_lost = len(rebuild.answered.intersection(rebuild.cell.holders)) >= quorum
         if not rebuild.is_lost:  # the cause may be this peer's own links

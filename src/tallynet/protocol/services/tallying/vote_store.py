@@ -178,6 +178,11 @@ class VoteStore:
             self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
         return closed_set
 
+    def get_silent_sources(self, cell: Cell) -> PeerSet | None:
+        """Return who did not answer the last search for the closed set, if one has failed."""
+        fetch = self._fetches.get(cell.index)
+        return None if fetch is None else fetch.silent_sources
+
     def report_loss(self, cell: Cell, voter: int | None = None) -> None:
         """Report the vote of `voter`, or else the closed set, unless the attempt has ended.
 
