@@ -14,7 +14,9 @@ from tallynet.runtime.driver import Driver
 
 DEFAULT_ATTENDANCE_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.5
-_DECISIONS_PER_STEP = 64  # between two steps, the peer handles its other events
+# Between two steps, the peer handles its other events.
+_DECISIONS_PER_STEP = 64
+_MEMBERS_PER_STEP = 500
 
 
 class FleetRoutes:
@@ -38,22 +40,26 @@ class FleetRoutes:
             await asyncio.sleep(0)
         if (status := self._driver.get_status()).state != "ready":  # the list may be out of date
             raise ApiError(503, "catching_up", f"the peer is not ready: {explain_status(status)}")
-        last_rounds = {
-            index: number for number, peers in self._last_voters.items() for index in peers
-        }
-        members = [
-            MemberEntry(
-                index=index,
-                host=member.host,
-                port=member.port,
-                cohort=member.cohort,
-                outbound_only=not member.accepts_inbound,
-                first_round=self._first_rounds.get(index, 1),
-                last_round=last_rounds.get(index),
+        members = self._peer.registry.members  # a decision between two steps does not change it
+        last_rounds: dict[int, int] = {}
+        for number, peers in self._last_voters.items():
+            last_rounds |= dict.fromkeys(peers, number)
+        entries = []
+        for count, (index, member) in enumerate(members.items(), start=1):
+            entries.append(
+                MemberEntry(
+                    index=index,
+                    host=member.host,
+                    port=member.port,
+                    cohort=member.cohort,
+                    outbound_only=not member.accepts_inbound,
+                    first_round=self._first_rounds.get(index, 1),
+                    last_round=last_rounds.get(index),
+                )
             )
-            for index, member in sorted(self._peer.registry.members.items())
-        ]
-        return build_json_response(MemberList(status.last_final_round, members))
+            if count % _MEMBERS_PER_STEP == 0:
+                await asyncio.sleep(0)
+        return build_json_response(MemberList(status.last_final_round, entries))
 
     async def get_attendance(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)

@@ -16,14 +16,16 @@ from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
 
-# All contacts repeat their requests when a height begins. The first message waits for the others.
-BATCH_DELAY_SECONDS = 0.05
+# Each message has all changes. The first leaves at once, since a height can be short, and the delay
+# before each further one doubles from this value.
+FIRST_BATCH_DELAY_SECONDS = 0.05
 
 
 @dataclass
 class _Level:
     retries: Retries
-    send_time: float  # the earliest for changed requests, since each message has all of them
+    send_time: float  # the earliest for changed requests
+    batch_delay: float = FIRST_BATCH_DELAY_SECONDS
     has_unsent_change: bool = False
     # By sender, with its arrival time.
     requests: dict[int, tuple[ChangeRequest, float]] = field(default_factory=dict)
@@ -49,8 +51,7 @@ class ChangeForwarder:
     def handle_request(self, sender: int, request: ChangeRequest) -> None:
         now = self._clock.now
         if request.level not in self._levels:
-            retries = self._detector.create_retries()
-            self._levels[request.level] = _Level(retries, now + BATCH_DELAY_SECONDS)
+            self._levels[request.level] = _Level(self._detector.create_retries(), now)
         level = self._levels[request.level]
         previous, _ = level.requests.get(sender, (None, now))
         if previous is None or request != replace(previous, age_seconds=request.age_seconds):
@@ -76,7 +77,8 @@ class ChangeForwarder:
                 if not self._clock.check_deadline(level.send_time):
                     continue
                 level.has_unsent_change, level.retries = False, self._detector.create_retries()
-                level.send_time = self._clock.now + self._timing.retry_delay_seconds
+                level.send_time = self._clock.now + level.batch_delay
+                level.batch_delay = min(2 * level.batch_delay, self._timing.retry_delay_seconds)
             recipient = self._detector.select_peer(self._iterate_candidates(index + 1))
             if recipient is not None and level.retries.should_transmit(None, recipient):
                 self._outbox.send_message(recipient, self._merge_requests(level, index + 1))
