@@ -29,7 +29,7 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
-from tallynet.protocol.messages.history import FreshnessRequest
+from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
@@ -79,7 +79,9 @@ class Attempt:
         get_measured_uplink: Callable[[], int],
         repair: Repair,
         forwarder: FreshnessForwarder,
+        delivery_seconds: float,
     ) -> None:
+        """Other peers may need `delivery_seconds` more for the labels of the last decision."""
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -95,9 +97,9 @@ class Attempt:
         self._freshness = freshness
         self._forwarder = forwarder
         self._retries = detector.create_retries()
-        self._warm_up_time: float | None = (
-            self._clock.now + environment.identity.timing.warm_up_delay_seconds
-        )
+        delay = max(environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds)
+        self._warm_up_time: float | None = self._clock.now + delay
+        self._is_decided = False
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
@@ -205,10 +207,16 @@ class Attempt:
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
-    def list_decision_recipients(self) -> list[int]:
+    def announce_decision(self, decision_hash: bytes) -> None:
         """A delegate also tells its voters, in case both of their relay parents are lost."""
-        peers = [*self.relay.list_downstream_peers(), *self._disperser.voters]
-        return [peer for peer in dict.fromkeys(peers) if peer != self._index]
+        if self._is_decided:
+            return
+        self._is_decided = True
+        self._clock.schedule_check(self._clock.now)
+        decided = Decided(self.epoch.height + 1, decision_hash, self.relay.tail_count)
+        for peer in dict.fromkeys([*self.relay.list_downstream_peers(), *self._disperser.voters]):
+            if peer != self._index:
+                self._outbox.send_message(peer, decided)
 
     def check_timeouts(self) -> None:
         if self.is_ready:

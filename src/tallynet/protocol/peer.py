@@ -14,7 +14,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
-from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.client_requests import ClientRequests
@@ -46,7 +46,7 @@ from tallynet.protocol.messages.history import (
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
-from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.freshness import Freshness
@@ -60,6 +60,7 @@ from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
 
@@ -172,7 +173,6 @@ class Peer:
         if type(message) is not Ping:
             self._detector.record_message(sender)
         self._dispatcher.dispatch_message(sender, message)
-        self._apply_chosen_proposal()
         if message.height > self._history.height:
             self._catch_up.handle_higher_height(
                 sender, message.height, self._get_fetch_delay(message)
@@ -205,6 +205,7 @@ class Peer:
             self._outbox.count_mark(Mark.WRITE_STALLED)
             self._clock.schedule_tick()
             return
+        self._apply_chosen_proposal()
         self._detector.check_timeouts()
         self._conflicts.check_timeouts()
         self._verifier.check_timeouts()
@@ -232,6 +233,9 @@ class Peer:
     def collect_effects(self) -> Effects:
         while (message := self._outbox.take_local_message()) is not None:
             self._dispatcher.dispatch_stored_message(self._identity.index, message)
+        if self._attempt and self._chosen_hash and self._find_chosen_proposal():
+            # The next check applies it. That takes milliseconds, which would add up along the tree.
+            self._attempt.announce_decision(self._chosen_hash)
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
@@ -240,6 +244,8 @@ class Peer:
 
     def tag_message(self, message: Message) -> Message:
         """Return `message` as this peer sends it."""
+        if type(message) is Decided:  # it can precede this peer's own step to that height
+            return replace(message, chain_tag=compute_chain_tag(message.decision_hash))
         return replace(message, chain_tag=self._history.get_chain_tag(message.height))
 
     # State that the driver reads
@@ -312,7 +318,6 @@ class Peer:
         if self._attempt is None or message.height != self._history.height + 1:
             return
         self._chosen_hash = message.decision_hash
-        self._apply_chosen_proposal()  # the proposer's own message does not pass `handle_message`
 
     def _get_fetch_delay(self, message: Message) -> float:
         """Return how long to wait for the relay tree, which normally brings the next decision."""
@@ -325,11 +330,14 @@ class Peer:
     def _get_proposal_hash(self) -> bytes:
         return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()
 
-    def _apply_chosen_proposal(self) -> None:
+    def _find_chosen_proposal(self) -> tuple[Proposal, Labels | None] | None:
         """A `Decided` from the standby parent can overtake the proposal."""
         if self._attempt is None or self._chosen_hash is None:
-            return
-        if (found := self._attempt.fleet_acceptor.find_proposal(self._chosen_hash)) is not None:
+            return None
+        return self._attempt.fleet_acceptor.find_proposal(self._chosen_hash)
+
+    def _apply_chosen_proposal(self) -> None:
+        if (found := self._find_chosen_proposal()) is not None:
             proposal, labels = found
             if labels is not None:
                 encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
@@ -341,11 +349,7 @@ class Peer:
     def _apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self._attempt, None
         if ended is not None:
-            decided = Decided(
-                self._history.height + 1, decisions[0].compute_hash(), ended.relay.tail_count
-            )
-            for peer in ended.list_decision_recipients():
-                self._outbox.send_message(peer, decided)
+            ended.announce_decision(decisions[0].compute_hash())
         self._height_states.unload_height(self._history.height)
         first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
@@ -358,7 +362,7 @@ class Peer:
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
-        self._attempt = self._start_attempt()
+        self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
         outcome = decisions[0].outcome
         if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:
             ended.holder.recover_closed_set(
@@ -369,7 +373,7 @@ class Peer:
         self._clock.schedule_check(self._clock.now)
         self._dispatcher.dispatch_early_messages()
 
-    def _start_attempt(self) -> Attempt | None:
+    def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""
         height = self._history.height
         if self._labels.fetch_codec(self._history.epoch.round_number) is None:
@@ -378,7 +382,7 @@ class Peer:
         if (cell := self._history.epoch.layout.get_cell(self._identity.index)) is None:
             self._disk.request_sync()
             return None
-        self._meter.handle_new_height()
+        self._meter.handle_new_height(delivery_seconds)
         return Attempt(
             self._environment,
             self._detector,
@@ -394,4 +398,5 @@ class Peer:
             self._meter.get_measured_uplink,
             self._repair,
             self._forwarder,
+            delivery_seconds,
         )

@@ -22,6 +22,10 @@ CACHED_TAG_COUNT = 8
 CACHED_DECISION_COUNT = 4  # the last ones, and the one that started the placement
 
 
+def compute_chain_tag(decision_hash: bytes) -> int:
+    return int.from_bytes(decision_hash[:CHAIN_TAG_BYTES])
+
+
 @dataclass(frozen=True)
 class Epoch:
     """The fixed facts of one height, that is, of one attempt."""
@@ -140,7 +144,7 @@ class History:
         if height <= BOOTSTRAP_HEIGHT:
             return 0  # the handshake has compared the genesis
         source = self.epoch if height == self.height else self.get_decision(height)
-        return int.from_bytes(source.previous_hash[:CHAIN_TAG_BYTES])
+        return compute_chain_tag(source.previous_hash)
 
     def _index_decision(self, decision: Decision) -> None:
         if isinstance(decision.outcome, Final):

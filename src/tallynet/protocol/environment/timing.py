@@ -43,7 +43,7 @@ class Timing:
     batch_interval_seconds: float = 0.9
     # An admitted voter is silent for this long, and then checks that its cell still has a leader.
     reminder_interval_seconds: float = 30.0
-    # After a decision, connections and phase 1 wait until its labels have been delivered.
+    # After a decision, connections and phase 1 wait at least this long for its labels to spread.
     warm_up_delay_seconds: float = 1.0
     # How long data that is probably in transit is awaited before it is requested.
     pull_delay_seconds: float = 1.5

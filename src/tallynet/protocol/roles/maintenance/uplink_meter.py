@@ -136,10 +136,12 @@ class UplinkMeter:
         """Return the rate in kbit/s if the registry disagrees with it, and otherwise 0."""
         return self._measured_kbps
 
-    def handle_new_height(self) -> None:
+    def handle_new_height(self, delivery_seconds: float = 0) -> None:
+        """A retry waits `delivery_seconds`, while the last labels are still being relayed."""
         member = self._history.epoch.registry.members[self._index]
         self._registered_kbps = min(member.uplink_kbps, MAX_KBPS)
-        self._step_time = min(self._step_time, self._retry_time)
+        retry_time = max(self._retry_time, self._clock.now + delivery_seconds)
+        self._step_time = min(self._step_time, retry_time)
         self._update_report()
 
     def _update_report(self) -> None:

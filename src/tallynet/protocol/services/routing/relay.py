@@ -102,6 +102,13 @@ class Relay:
     def tail_count(self) -> int:
         return max((item.chunks.tail_count for item in self._broadcasts.values()), default=0)
 
+    @property
+    def delivery_seconds(self) -> float:
+        """The time since the last proposal began to arrive, up to the transfer timeout."""
+        times = (item.start_time for item in self._broadcasts.values() if item.is_accept)
+        seconds = self._clock.now - max(times, default=self._clock.now)
+        return min(seconds, self._timing.transfer_timeout_seconds)
+
     def start_broadcast(
         self,
         request: Request,
