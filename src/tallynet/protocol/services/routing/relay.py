@@ -293,6 +293,8 @@ class Relay:
         elif node != ROOT_NODE:
             self._outbox.count_mark(Mark.RELAY_SUBSTITUTED)
             broadcast.unreachable = PeerSet.from_indices([self._layout.ranked[node]])
+        if not broadcast.chunks.is_complete and self._layout.get_child_nodes(node):
+            self._pass_on_replies(broadcast)  # the parent's probe would wait behind the chunks
         self._forward_request(broadcast)
         self._deliver_request(broadcast)
 
