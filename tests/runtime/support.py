@@ -88,6 +88,7 @@ class Endpoint:
     removed: frozenset[int] = frozenset()
     frames: list[tuple[int, bytes]] = field(default_factory=list)
     failures: list[int] = field(default_factory=list)
+    refusals: list[int] = field(default_factory=list)  # those of `failures` that were refused
     reconnections: list[int] = field(default_factory=list)
     activities: list[int] = field(default_factory=list)
     transport: Transport = field(init=False)
@@ -106,10 +107,15 @@ async def start_endpoint(
         network.sign_removal,
         lambda: Keyring.from_genesis(network.genesis),
     )
+
+    def record_failure(peer, is_refused):
+        endpoint.failures.append(peer)
+        endpoint.refusals += [peer] * is_refused
+
     endpoint.transport = Transport(
         authenticator,
         lambda peer, frame: endpoint.frames.append((peer, frame)),
-        endpoint.failures.append,
+        record_failure,
         endpoint.reconnections.append,
         endpoint.activities.append,
         TransportLimits(**HANG_TIMEOUTS | limits),

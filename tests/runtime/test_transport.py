@@ -167,6 +167,7 @@ async def test_failed_dial_is_reported(host):
     first.members[1] = replace(first.members[1], host=host)
     first.transport.send_frame(1, b"x")
     await wait_until(lambda: first.failures == [1])
+    assert first.refusals == ([1] if host == "127.0.0.1" else [])
 
 
 @run_async

@@ -64,7 +64,7 @@ def test_holder_that_has_just_heard_the_lost_leader_turns_to_the_standby():
     simulation = start_second_round()
     epoch = simulation.chain.epoch
     cell = epoch.layout.cells[0]
-    leader, standby = cell.list_connected_leaders(epoch.height)
+    leader, standby, _ = cell.list_connected_leaders(epoch.height)
     voter = [holder for holder in cell.holders if holder not in (leader, standby)][-1]
     admit_votes(simulation, set(range(PEER_COUNT)) - {voter})
 
@@ -95,7 +95,7 @@ def test_voter_with_two_silent_relay_parents_gets_the_decision_from_its_delegate
 
 
 @pytest.mark.parametrize("first_lost_rank", [0, 1])
-def test_third_leader_waits_only_for_outbound_only_voters_that_run(first_lost_rank):
+def test_fourth_leader_waits_only_for_outbound_only_voters_that_run(first_lost_rank):
     simulation = start_second_round()
     epoch = simulation.chain.epoch
     cell = epoch.layout.get_cell(LAST_VOTER)
@@ -103,8 +103,8 @@ def test_third_leader_waits_only_for_outbound_only_voters_that_run(first_lost_ra
     lost_voter = max(voter for voter in cell.voters if voter != LAST_VOTER)
     admit_votes(simulation, set(range(LAST_VOTER)) - {lost_voter})
     simulation.cut_off_peers([lost_voter])
-    for rank in (first_lost_rank, 1 - first_lost_rank):
-        simulation.cut_off_peers([leaders[rank]])
+    for ranks in ([first_lost_rank], [1 - first_lost_rank, 2]):
+        simulation.cut_off_peers([leaders[rank] for rank in ranks])
         simulation.scheduler.advance_time(2 * FIXED_RATES.dial_timeout_seconds + 1)
     submit_votes(simulation, [LAST_VOTER])
     final_round = simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)

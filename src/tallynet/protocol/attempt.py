@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
@@ -137,7 +137,7 @@ class Attempt:
             get_measured_uplink,
         )
         self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
-        self._connected_leaders = cell.list_connected_leaders(height)
+        self._absent = NO_PEERS  # according to the cell's leader
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
         self._connections = OutboundConnections(environment, detector)
         self._migration = VoteMigration(
@@ -261,7 +261,9 @@ class Attempt:
     def _ensure_connections(self) -> None:
         """Leaders wait for a voter that they reach, and the standby parent brings the result."""
         if self.voter.state != "admitted":
-            self._connections.ensure_connections(self._connected_leaders)
+            absent = self._absent | self._detector.refusing
+            leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
+            self._connections.ensure_connections(leaders)
         if self.voter.state != "none":
             self._connections.ensure_connections(self._standby_parents)
 
@@ -301,7 +303,7 @@ class Attempt:
             self._set_absent_peers(sender, view.absent & self.cell.voters)
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
-        self._connected_leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
+        self._absent = absent
         self.cell_leader.handle_view(leader, absent)
         self._detector.adopt_suspicions(absent)
         self.voter.set_absent_peers(absent)

@@ -178,9 +178,10 @@ class Peer:
                 sender, message.height, self._get_fetch_delay(message)
             )
 
-    def handle_connection_failure(self, peer: int, now: float) -> None:
+    def handle_connection_failure(self, peer: int, now: float, is_refused: bool = False) -> None:
+        """`is_refused`: the host of `peer` has answered a dial, and no process listens there."""
         self._clock.advance_time(now)
-        self._detector.handle_connection_failure(peer)
+        self._detector.handle_connection_failure(peer, is_refused)
 
     def handle_activity(self, peer: int, now: float) -> None:
         """A long frame from `peer` is arriving, which delays its other messages."""

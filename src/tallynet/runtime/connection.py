@@ -93,6 +93,7 @@ class Connection(asyncio.Protocol):
         self.remote_public_key = b""
         self.local_address = ""  # set on an outbound connection
         self.is_connected = False
+        self.is_refused = False  # by the remote host, on which no process listens
         self.is_closing = False
         self._owner = owner
         self._loop = asyncio.get_running_loop()
@@ -204,7 +205,7 @@ class Connection(asyncio.Protocol):
             self.local_address = tcp_socket.getsockname()[0]
             await self._loop.create_connection(lambda: self, sock=tcp_socket)
         except CONNECT_ERRORS as error:
-            self._dial_task = None
+            self._dial_task, self.is_refused = None, isinstance(error, ConnectionRefusedError)
             self._end(str(error))
 
     def _consume_records(self, data: bytes) -> bytes:

@@ -146,8 +146,10 @@ class Driver(PeerDriver):
             if self.peer.has_effects(self._deadline):  # most fragments and receipts have none
                 self.schedule_flush()
 
-    def _report_failure(self, peer: int) -> None:
-        self._report_event(partial(self.peer.handle_connection_failure, peer))
+    def _report_failure(self, peer: int, is_refused: bool) -> None:
+        self._report_event(
+            partial(self.peer.handle_connection_failure, peer, is_refused=is_refused)
+        )
 
     def _report_activity(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_activity, peer))

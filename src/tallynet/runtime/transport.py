@@ -69,7 +69,8 @@ class _Link:
 class Transport:
     """`deliver_frame(peer, frame)` may raise `WireError`, which closes that peer's connections.
 
-    `report_failure(peer)` means that the peer is unreachable and that frames may have been lost.
+    `report_failure(peer, is_refused)` means that the peer is unreachable and that frames may have
+    been lost. With `is_refused`, its host has refused a dial.
     `report_reconnection(peer)` means that frames may have been lost, but the peer is reachable.
     `report_activity(peer)` means that a long frame is arriving, which delays the peer's others.
     `contacts` can be dialled before the registry lists them.
@@ -79,7 +80,7 @@ class Transport:
         self,
         authenticator: Authenticator,
         deliver_frame: Callable[[int, bytes], None],
-        report_failure: Callable[[int], None],
+        report_failure: Callable[[int, bool], None],
         report_reconnection: Callable[[int], None],
         report_activity: Callable[[int], None],
         limits: TransportLimits,
@@ -277,7 +278,7 @@ class Transport:
         if connection is link.dial:
             link.dial = None
             if not (link.answered or link.deferred):
-                self._fail_link(link, str(failure))
+                self._fail_link(link, str(failure), connection.is_refused)
                 return
             self._answer_deferred(link)  # the remote side's dial can still deliver the queue
             return
@@ -399,7 +400,7 @@ class Transport:
             connection.abort()
         link.established.clear()
 
-    def _fail_link(self, link: _Link, reason: str) -> None:
+    def _fail_link(self, link: _Link, reason: str, is_refused: bool = False) -> None:
         """Inbound handshakes continue, because they may come from the peer's next process."""
         self._abort_dial(link)
         self._abort_established(link)
@@ -412,7 +413,7 @@ class Transport:
         if reason != _UNDIALABLE:  # the normal state of an outbound-only peer that is elsewhere
             log_info("connection_failed", remote=link.peer, reason=reason)
         self._start_warm_up_dials()
-        self._report_failure(link.peer)
+        self._report_failure(link.peer, is_refused)
 
     def _delete_link(self, link: _Link) -> None:
         self._abort_dial(link)

@@ -52,6 +52,7 @@ class FailureDetector:
         self._timing = environment.identity.timing
         self._get_height = get_height
         self.suspected = NO_PEERS
+        self._refusing = NO_PEERS
         self._watches: dict[int, _Watch] = {}
         self._overdue: set[int] = set()  # watched, and not suspected yet
         self._round_trips = RoundTrips(self._timing)
@@ -67,6 +68,11 @@ class FailureDetector:
     def hedge_timeout_seconds(self) -> float:
         """How long a reply can take without being a reason to turn to a standby."""
         return self._round_trips.hedge_timeout_seconds
+
+    @property
+    def refusing(self) -> PeerSet:
+        """The suspected peers whose process has ended, which reset all of their connections."""
+        return self._refusing & self.suspected
 
     def create_retries(self) -> Retries:
         return Retries(self._clock, self._timing, self.get_session)
@@ -216,13 +222,15 @@ class FailureDetector:
             self._return_times[sender] = now
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
-    def handle_connection_failure(self, peer: int) -> None:
+    def handle_connection_failure(self, peer: int, is_refused: bool = False) -> None:
         if peer in self.suspected:  # the first failure may be the reset of a single connection
             self._failure_times[peer] = self._clock.now
             self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
         elif peer != self._index:
             self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             self._watches.pop(peer, None)  # the next watch pings at once
+        peers = PeerSet.from_indices([peer])
+        self._refusing = self._refusing | peers if is_refused else self._refusing - peers
 
     def check_timeouts(self) -> None:
         now = self._clock.now
@@ -277,7 +285,8 @@ class FailureDetector:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)
 
     def _suspect_peer(self, peer: int, mark: Mark) -> None:
-        self.suspected |= PeerSet.from_indices([peer])
+        self.suspected |= (peers := PeerSet.from_indices([peer]))
+        self._refusing -= peers
         self._overdue.discard(peer)
         self._ping_times.pop(peer, None)
         self._record_change(peer, mark)

@@ -37,6 +37,9 @@ RELAY_SUBSTITUTE_COUNT = 8
 # A peer pings each candidate that it skips, so without a limit an offline one would ping the fleet.
 FALLBACK_CANDIDATE_COUNT = 64
 SOURCE_ROTATION_SECONDS = 120
+# If all of them fall silent at once, the cell's idle outbound-only voters notice nothing, and the
+# next leader waits for them until the straggler timeout.
+CONNECTED_LEADER_COUNT = 3
 ROOT_NODE = -1
 
 
@@ -96,14 +99,14 @@ class Cell:
         return next(self.iterate_leaders(height))
 
     def list_connected_leaders(self, height: int, absent: PeerSet = NO_PEERS) -> list[int]:
-        """Return the leader and its standby, and the absent candidates that may return to lead.
+        """Return the first candidates that are present, and the absent ones before them.
 
         An outbound-only voter stays connected to them until its vote is admitted.
         """
         leaders, present_count = [], 0
         for peer in self.iterate_leaders(height):
             leaders.append(peer)
-            if (present_count := present_count + (peer not in absent)) == 2:
+            if (present_count := present_count + (peer not in absent)) == CONNECTED_LEADER_COUNT:
                 break
         return leaders
 

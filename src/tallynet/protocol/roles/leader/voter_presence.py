@@ -49,6 +49,7 @@ class VoterPresence:
     def watch_voters(self, missing: PeerSet, is_stalled: bool) -> None:
         """Ping the voters without a vote only when the round may be waiting for them."""
         cell, detector = self._cell, self._detector
+        self._update_dial_deadline()
         detector.ping_peers(missing & self._unlisted)
         watched = cell.rule.members | (cell.voters & detector.suspected)
         if is_stalled:
@@ -104,11 +105,18 @@ class VoterPresence:
         )
 
     def _set_connected_leaders(self, absent: PeerSet) -> None:
+        self._absent = absent
         self._connected_leaders = self._cell.list_connected_leaders(self._epoch.height, absent)
         # The first of these leads, and the second is its standby.
-        self.present_leaders = [peer for peer in self._connected_leaders if peer not in absent]
+        self.present_leaders = [peer for peer in self._connected_leaders if peer not in absent][:2]
+        self._update_dial_deadline()
+
+    def _update_dial_deadline(self) -> None:
+        """The voters pass over a leader that refuses connections, since it has reset theirs."""
+        absent = self._absent | self._detector.refusing
+        is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
         deadline = min(self._dial_deadline, self._clock.now + self._timing.dial_timeout_seconds)
-        self._dial_deadline = deadline if self._index in self._connected_leaders else math.inf
+        self._dial_deadline = deadline if is_dialled else math.inf
 
     def _find_absent_voters(self) -> PeerSet:
         detector = self._detector
