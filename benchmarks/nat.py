@@ -6,42 +6,47 @@ Needs Linux, root, iproute2 and nftables. All traffic stays in four new network 
              ├── router (source NAT; forwards no new inbound connection) ── public
     roaming ─┘
 
-After half of the peers have voted, the roaming peer gets another public address in round
-`--rebinding-round`, and another local address in round `--roaming-round`. Its old connections get
-no reset. The exit status is 1 if a peer has wrong labels, or the participants are not the
-acknowledged voters. Bytes are TCP payload, and KB is 1,000 bytes.
+The peers run as ten hosts of the harness, of which the last is `roaming`. After half of the peers
+have voted, it gets another public address in round `--rebinding-round`, and another local address
+in round `--roaming-round`. Its old connections get no reset. The exit status is 1 if a check of the
+harness fails. Times count from the last submit. Bytes are TCP payload, and KB is 1,000 bytes.
 """
 
 import argparse
+import asyncio
 import contextlib
 import ctypes
 import os
+import secrets
+import shutil
 import socket
 import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-import numpy as np
-from prometheus_client.parser import text_string_to_metric_families
-
-from tallynet.client import Client, RoundClosedError
-from tallynet.cluster.creation import create_cluster
-from tallynet.cluster.launcher import start_cluster
-from tallynet.cluster.manifest import Cluster
-from tallynet.cluster.processes import stop_cluster
-from tallynet.cluster.roster import DEFAULT_FIRST_API_PORT, DEFAULT_FIRST_PORT, RosterEntry
-from tallynet.protocol.genesis import Settings
+from benchmarks.harness import run
+from benchmarks.harness.check import print_results
+from benchmarks.harness.cluster import Addresses
+from benchmarks.harness.driver import Driver
+from benchmarks.harness.emulator import CLONE_NEWNET
+from benchmarks.harness.figures import format_figures
+from benchmarks.harness.history import History, load_history
+from benchmarks.harness.processes import COMMAND_PREFIX
+from benchmarks.harness.rounds import Round
+from benchmarks.harness.summary import summarize_times, summarize_usage
+from benchmarks.workloads.nat import HOST_COUNT
 from tallynet.runtime.signals import interrupt_on_termination
 
-TIMEOUT_SECONDS = 300
-SETTINGS = Settings(straggler_timeout_seconds=TIMEOUT_SECONDS)
-DRIFT_PROBABILITY = 0.05  # of the common vector, in each round
-DISAGREEMENT_PROBABILITY = 0.2  # of a vote from the common vector
+OWNER_VARIABLE = "NAT_BENCHMARK_PID"  # of the process that has created the namespaces
+FIRST_HOST_NUMBER = 10  # host i has the address SUBNET.(10 + i), unless it is `roaming`
+CHANGE_LEAD_SECONDS = 1.0  # from an address change to the last submit
 # Each namespace has SUBNET.2, and the router has SUBNET.1.
 SUBNETS = {"public": "192.0.2", "phones": "10.0.0", "roaming": "10.0.1"}
 OLD_ROAMING_ADDRESS, NEW_ROAMING_ADDRESS, NEW_PUBLIC_ADDRESS = "10.0.1.2", "10.0.1.3", "192.0.2.3"
@@ -67,20 +72,19 @@ insert rule ip firewall postrouting ip saddr {OLD_ROAMING_ADDRESS} snat to {NEW_
 insert rule ip firewall forward ct original ip saddr {OLD_ROAMING_ADDRESS} \\
     ct reply ip daddr {SUBNETS["public"]}.1 drop
 """
-# Column: (metric, factor, whether the growth during the round is reported).
-COLUMNS = {
-    "sent KB": ("tallynet_sent_bytes_total", 1e-3, True),
-    "received KB": ("tallynet_received_bytes_total", 1e-3, True),
-    "CPU ms": ("process_cpu_seconds_total", 1e3, True),
-    "connections": ("tallynet_connections", 1, False),
-}
-CLONE_NEWNET = 0x40000000
+COLUMNS = (  # title, field of the harness's summary, figures, unit, decimals
+    ("last labels, s", "after_submit_seconds", "max", 1, 1),
+    ("sent KB, mean/max", "sent_bytes", "mean/max", 1e3, 0),
+    ("received KB, mean/max", "received_bytes", "mean/max", 1e3, 0),
+    ("CPU ms, mean/max", "cpu_ms", "mean/max", 1, 0),
+    ("connections, mean/max", "connections", "mean/max", 1, 0),
+)
 
 Result = TypeVar("Result")
 
 
 def get_namespace_name(role: str) -> str:
-    return f"tallynet-nat-{os.getpid()}-{role}"
+    return f"tallynet-nat-{os.environ[OWNER_VARIABLE]}-{role}"
 
 
 def run_command(role: str, command: str, input_text: str = "") -> None:
@@ -150,102 +154,66 @@ def change_local_address() -> None:
     run_command("roaming", f"ip route replace default via {SUBNETS['roaming']}.1")
 
 
-def replace_classes(vector: np.ndarray, probability: float, *seed: int) -> np.ndarray:
-    """Replace each class, with `probability`, by a sample of a Zipf distribution."""
-    generator = np.random.default_rng(seed)
-    samples = generator.zipf(1.3, len(vector)) % SETTINGS.class_count
-    return np.where(generator.random(len(vector)) < probability, samples, vector)
+class RoamingDriver(Driver):
+    def _start_clients(self, current: Round) -> None:
+        parameters = self._schedule.host.run.parameters
+        changes = {
+            parameters["rebinding_round"]: change_public_address,
+            parameters["roaming_round"]: change_local_address,
+        }
+
+        async def change_address() -> None:
+            await asyncio.sleep(current.last_submit_offset - CHANGE_LEAD_SECONDS)
+            await asyncio.to_thread(changes[current.number])
+
+        if current.number in changes:
+            self._start_task(change_address())
+        super()._start_clients(current)
 
 
-def generate_votes(round_number: int, peer_count: int) -> list[np.ndarray]:
-    common = replace_classes(np.zeros(SETTINGS.probe_count, np.int32), 1, 0, 0)
-    for number in range(1, round_number + 1):
-        common = replace_classes(common, DRIFT_PROBABILITY, number, 0)
-    return [
-        replace_classes(common, DISAGREEMENT_PROBABILITY, round_number, 1 + peer)
-        for peer in range(peer_count)
-    ]
-
-
-def compute_expected_labels(votes: list[np.ndarray]) -> np.ndarray:
-    return np.array([np.bincount(column).argmax() for column in np.stack(votes, axis=1)])
-
-
-def read_metrics(client: Client) -> dict[str, float]:
-    families = text_string_to_metric_families(client.get_metrics())
-    return {sample.name: sample.value for family in families for sample in family.samples}
-
-
-class Fleet:
-    def __init__(self, cluster: Cluster, roles: list[str]) -> None:
-        self.cluster = cluster
-        self.roles = roles  # by peer index
-
-    def list_peers(self, role: str) -> list[int]:
-        return [peer for peer, peer_role in enumerate(self.roles) if peer_role == role]
-
-    def start_peers(self) -> None:
-        for role in set(self.roles):
-            share = self.cluster.select_peers(self.list_peers(role))
-            call_in_namespace(role, lambda s=share: start_cluster(s, wait_until_ready=False))
-        deadline = time.monotonic() + TIMEOUT_SECONDS
-        while not all(self.call_peers(lambda _, client: client.get_status().state == "ready")):
-            if time.monotonic() > deadline:
-                sys.exit(f"not every peer is ready after {TIMEOUT_SECONDS} s")
+def run_hosts(options: argparse.Namespace, roles: list[str], directory: Path) -> None:
+    """Return when every host has written its history. `roles` are by host."""
+    hosts = [f"{SUBNETS[role]}.{FIRST_HOST_NUMBER + index}" for index, role in enumerate(roles)]
+    for index, role in enumerate(roles):
+        if role == "roaming":
+            hosts[index] = options.roaming_host
+        else:
+            run_command(role, f"ip address add {hosts[index]}/24 dev uplink")
+    names = "outbound_percent", "idle_seconds", "rebinding_round", "roaming_round"
+    arguments = ["behind_nat", "--peers", options.peers, "--rounds", options.rounds]
+    arguments += ["--set", *(f"{name}={getattr(options, name)}" for name in names)]
+    arguments += ["--hosts", *hosts, "--secret", secrets.token_hex(), "--linger", 86_400]
+    processes = []
+    with contextlib.ExitStack() as stack:
+        for index, role in enumerate(roles):
+            api_port = Addresses.first_api_port + index * -(-options.peers // HOST_COUNT)
+            command = ["ip", "netns", "exec", get_namespace_name(role), *COMMAND_PREFIX]
+            command += [sys.executable, "-m", "benchmarks.nat", role, *arguments]
+            command += ["--host-index", index, "--first-api-port", api_port]
+            command += ["--directory", directory / str(index)]
+            log = stack.enter_context((directory / f"host-{index}.log").open("w"))
+            processes.append(subprocess.Popen(list(map(str, command)), stderr=log))
+            stack.enter_context(processes[-1])
+            stack.callback(processes[-1].kill)
+        while len(list(directory.glob("*/history/*.jsonl.xz"))) < len(roles):
+            if any(process.poll() is not None for process in processes):
+                sys.exit(f"a host has exited; see the logs in {directory}")
             time.sleep(1)
 
-    def call_peers(
-        self, function: Callable[[int, Client], Result], peers: Iterable[int] | None = None
-    ) -> list[Result]:
-        def call_peer(peer: int) -> Result:
-            client = self.cluster.peers[peer].create_client()
-            return call_in_namespace(self.roles[peer], lambda: function(peer, client))
 
-        with ThreadPoolExecutor(len(self.roles)) as executor:
-            return list(executor.map(call_peer, range(len(self.roles)) if peers is None else peers))
-
-
-def run_round(fleet: Fleet, round_number: int, change_address: Callable[[], None] | None) -> bool:
-    """Print one table row for each group. Return whether the round is correct."""
-    peer_count = len(fleet.roles)
-    votes = generate_votes(round_number, peer_count)
-    acknowledged_peers = set()
-
-    def submit_vote(peer: int, client: Client) -> None:
-        with contextlib.suppress(RoundClosedError):
-            client.submit_vote(round_number, votes[peer], TIMEOUT_SECONDS)
-            acknowledged_peers.add(peer)
-
-    def complete_round(peer: int, client: Client) -> tuple[np.ndarray, float]:
-        if peer not in acknowledged_peers:
-            submit_vote(peer, client)
-        return client.get_labels(round_number, TIMEOUT_SECONDS), time.monotonic() - start_time
-
-    before = fleet.call_peers(lambda _, client: read_metrics(client))
-    start_time = time.monotonic()
-    if change_address is not None:
-        fleet.call_peers(submit_vote, range(peer_count // 2))
-        change_address()
-    results = fleet.call_peers(complete_round)
-    after = fleet.call_peers(lambda _, client: read_metrics(client))
-    (record,) = fleet.call_peers(lambda _, client: client.get_record(round_number), [0])
-
-    expected_labels = compute_expected_labels([votes[peer] for peer in record.participants])
-    is_correct = acknowledged_peers == set(record.participants) and all(
-        np.array_equal(labels, expected_labels) for labels, _ in results
-    )
-    for role in SUBNETS:
-        if peers := fleet.list_peers(role):
-            cells = [round_number, len(record.aborted_attempts), is_correct, role]
-            cells += [f"{len(acknowledged_peers.intersection(peers))} / {len(peers)}"]
-            cells += [f"{max(results[p][1] for p in peers):.1f}"]
-            for metric, factor, is_growth in COLUMNS.values():
-                values = [
-                    (after[p][metric] - is_growth * before[p][metric]) * factor for p in peers
-                ]
-                cells.append(f"{np.mean(values):.0f} / {max(values):.0f}")
-            print_row(cells)
-    return is_correct
+def print_table(history: History, roles: list[str]) -> None:
+    print_row(header := ["round", "aborts", "group", "votes", *(column[0] for column in COLUMNS)])
+    print_row(["---"] * len(header))
+    for number, record in history.records.items():
+        for role in dict.fromkeys(roles):
+            peers = {p for p in range(history.run.peer_count) if roles[p % HOST_COUNT] == role}
+            usage = [event for event in history.events["usage"] if event["first_peer"] in peers]
+            exchanges = [e for e in history.exchanges if e.round == number and e.peer in peers]
+            group = replace(history, events=defaultdict(list, usage=usage))
+            figures = summarize_times(history, number, exchanges) | summarize_usage(group, number)
+            votes = f"{len(peers.intersection(record['participants']))} of {len(peers)}"
+            cells = (format_figures(figures.get(column[1], {}), *column[2:]) for column in COLUMNS)
+            print_row([number, len(record["aborted_attempts"]), role, votes, *cells])
 
 
 def print_row(cells: Iterable[object]) -> None:
@@ -257,7 +225,13 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--peers", type=int, default=100)
-    parser.add_argument("--outbound-percent", type=int, default=70, help="0 is the baseline")
+    parser.add_argument(
+        "--outbound-percent",
+        type=int,
+        choices=range(0, 100, 10),
+        default=70,
+        help="0 is the baseline",
+    )
     parser.add_argument("--rounds", type=int, default=8)
     parser.add_argument(
         "--idle-seconds",
@@ -272,44 +246,28 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def main() -> int:
-    arguments = parse_arguments()
-    outbound_count = arguments.peers * arguments.outbound_percent // 100
-    roles = ["public"] * (arguments.peers - outbound_count) + ["phones"] * outbound_count
+    options, os.environ[OWNER_VARIABLE] = parse_arguments(), str(os.getpid())
+    outbound_count = HOST_COUNT * options.outbound_percent // 100
+    roles = ["public"] * (HOST_COUNT - outbound_count) + ["phones"] * outbound_count
     if outbound_count:
         roles[-1] = "roaming"
-    roster = [
-        RosterEntry(
-            arguments.roaming_host if role == "roaming" else f"{SUBNETS[role]}.2",
-            DEFAULT_FIRST_PORT + index,
-            DEFAULT_FIRST_API_PORT + index,
-            outbound_only=role != "public",
-        )
-        for index, role in enumerate(roles)
-    ]
-    with interrupt_on_termination(), create_topology(), tempfile.TemporaryDirectory() as directory:
+    with interrupt_on_termination(), create_topology():
         if not can_connect("phones", "public") or can_connect("public", "phones"):
             sys.exit("the firewall must forward outbound connections, and no inbound ones")
-        if timeout_seconds := arguments.idle_seconds * 2 // 3:
+        if timeout_seconds := options.idle_seconds * 2 // 3:
             set_router_parameter("netfilter/nf_conntrack_tcp_timeout_established", timeout_seconds)
-        fleet = Fleet(create_cluster(Path(directory, "cluster"), roster, SETTINGS), roles)
-        try:
-            fleet.start_peers()
-            header = ["round", "aborts", "correct", "group", "votes", "last labels, s"]
-            header += [f"{column}, mean / max" for column in COLUMNS]
-            print_row(header)
-            print_row(["---"] * len(header))
-            changes = {
-                arguments.rebinding_round: change_public_address,
-                arguments.roaming_round: change_local_address,
-            }
-            results = []
-            for number in range(1, arguments.rounds + 1):
-                time.sleep(arguments.idle_seconds if number > 1 else 0)
-                results.append(run_round(fleet, number, changes.get(number)))
-        finally:
-            stop_cluster(fleet.cluster)
-    return int(not all(results))
+        directory = Path(tempfile.mkdtemp(prefix="nat-"))
+        print(f"directory: {directory}", file=sys.stderr)
+        run_hosts(options, roles, directory)
+    with contextlib.redirect_stdout(sys.stderr):
+        has_passed = print_results(history := load_history(directory))
+    print_table(history, roles)
+    if has_passed:
+        shutil.rmtree(directory)
+    return int(not has_passed)
 
 
 if __name__ == "__main__":
+    if OWNER_VARIABLE in os.environ:  # one host, with its role and the harness's arguments
+        sys.exit(run.main(sys.argv[2:], RoamingDriver if sys.argv[1] == "roaming" else Driver))
     sys.exit(main())

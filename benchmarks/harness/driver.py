@@ -158,7 +158,7 @@ class Driver:
         )
         await injector.take_snapshots(number)
         await self._sleep_until(start_time - PREPARATION_SECONDS)
-        for peer in self._processes.peers:
+        for peer in self._list_label_readers(number):
             self._start_task(current.poll_labels(peer, previous))
         peers = sorted(injector.find_unaffected_peers())
         voters = [peer for peer in peers if peer in current.submit_offsets]
@@ -169,6 +169,9 @@ class Driver:
         await self._record_usage(number - 1)
         await self._sleep_until(start_time)
         return current
+
+    def _list_label_readers(self, round_number: int) -> Iterable[int]:
+        return self._processes.peers
 
     def _start_clients(self, current: Round) -> None:
         workload, generator = self._workload, self._random

@@ -14,6 +14,7 @@ import socket
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from benchmarks.harness.check import print_results
@@ -30,6 +31,8 @@ from benchmarks.harness.workload import Workload
 from benchmarks.workloads import WORKLOADS
 
 DEFAULT_EXECUTABLE = str(Path(sys.executable).with_name("tallynet"))
+
+DriverFactory = Callable[..., Driver]
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -65,9 +68,9 @@ def build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def parse_arguments() -> tuple[argparse.Namespace, Host, Workload]:
+def parse_arguments(arguments: Sequence[str] | None) -> tuple[argparse.Namespace, Host, Workload]:
     parser = build_parser()
-    options = parser.parse_args()
+    options = parser.parse_args(arguments)
     host_count = len(options.hosts) or 1
     if (executable := shutil.which(options.tallynet)) is None:
         parser.error(f"--tallynet {options.tallynet} is not an executable")
@@ -105,7 +108,9 @@ def prepare_cluster(options: argparse.Namespace, host: Host, workload: Workload)
         create_cluster(options.tallynet, directory, workload, addresses)
 
 
-def record_history(options: argparse.Namespace, host: Host, workload: Workload) -> None:
+def record_history(
+    options: argparse.Namespace, host: Host, workload: Workload, create_driver: DriverFactory
+) -> None:
     recorder = Recorder(options.history_directory, "driver", options.durable)
     save_host(options.history_directory, host)
     recorder.add_event("run", run=host.run)
@@ -117,8 +122,7 @@ def record_history(options: argparse.Namespace, host: Host, workload: Workload) 
 
     async def run_driver(network: EmulatedNetwork | None) -> None:
         async with open_client(recorder, entries) as client:
-            driver_class = FleetDriver if workload.fleet else Driver
-            await driver_class(workload, schedule, processes, client, network).run_workload()
+            await create_driver(workload, schedule, processes, client, network).run_workload()
 
     with contextlib.ExitStack() as stack:
         network = None if options.hosts else stack.enter_context(EmulatedNetwork(workload.links))
@@ -134,8 +138,9 @@ def record_history(options: argparse.Namespace, host: Host, workload: Workload) 
             time.sleep(options.linger)
 
 
-def main() -> int:
-    options, host, workload = parse_arguments()
+def main(arguments: Sequence[str] | None = None, create_driver: DriverFactory = Driver) -> int:
+    """A benchmark with further measurements or faults passes its subclass of `Driver`."""
+    options, host, workload = parse_arguments(arguments)
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     is_temporary = options.directory is None
@@ -149,7 +154,7 @@ def main() -> int:
         prepare_cluster(options, host, workload)
     if options.prepare:
         return 0
-    record_history(options, host, workload)
+    record_history(options, host, workload, FleetDriver if workload.fleet else create_driver)
     if host.run.host_count > 1:
         return 0
     has_passed = print_results(load_history(options.history_directory))

@@ -265,6 +265,19 @@ def build_repair(peer_count: int, seed: int) -> Workload:
     return replace(_build_close(peer_count, seed, 2, [fault]), generate_votes=votes)
 
 
+def build_long_absence(peer_count: int, seed: int, round_count: int = 501) -> Workload:
+    """`trained`, where a peer with the slowest link misses every round after the first."""
+    workload = calm.build_trained(peer_count, seed)
+    peer = min(range(peer_count), key=lambda index: workload.links[index].downlink_kbps)
+    times = np.where(np.arange(peer_count) == peer, np.nan, 0)
+    return replace(
+        workload,
+        round_count=round_count,
+        generate_submit_times=lambda number: times if number > 1 else np.zeros(peer_count),
+        faults=[Fault(2, "kill", [peer], duration_seconds=UNTIL_END_SECONDS)],
+    )
+
+
 def build_cohort_lost(peer_count: int, seed: int) -> Workload:
     """One cohort of 30% is lost for good in round 2. The tally of round 1 must stay readable."""
     lost = range(peer_count * 3 // 10)
