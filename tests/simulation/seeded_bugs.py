@@ -84,7 +84,9 @@ SEEDED_BUGS = {
         ],
     ),
     "vote_is_acknowledged_before_fsync": SeededBug(
-        {"durability"}, [Patch(Voter.submit_vote, " and self._is_synced", "")], has_slow_disks
+        {"durability"},
+        [Patch(Voter.submit_vote, " and self._synced_digest == vote.digest", "")],
+        has_slow_disks,
     ),
     "vote_is_acknowledged_before_commit": SeededBug(
         {"durability"},

@@ -3,14 +3,17 @@
 import numpy as np
 import pytest
 
-from tallynet.protocol.interface import VoteState
+from tallynet.protocol.chain.saved_vote import SavedVote
+from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.dispersal import Admission
+from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.reference import hash_integers
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
+    get_status,
     run_round,
     start_network,
     start_peers,
@@ -90,6 +93,28 @@ def test_vector_from_before_a_lost_disk_is_not_refused_and_then_counted(is_wipe)
     simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+
+def test_vector_from_before_a_lost_disk_is_acknowledged_only_after_its_own_fsync():
+    simulation, voter = start_with_voter()
+    node = simulation.nodes[voter]
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+
+    def stall_write(process, _batch):
+        if process.index == voter:
+            node.disk_stall_end_time = simulation.scheduler.now + 2
+
+    simulation.hooks.on_write.append(stall_write)
+    assert poll_vote(simulation, voter, SECOND) is VoteState.PENDING
+    simulation.wait_until(
+        lambda: get_status(simulation, voter).vote == "admitted", TIMEOUT_SECONDS, "the admission"
+    )
+
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    saved = decode_value(node.storage.read_row(Key(Table.VOTE, 1)), SavedVote)
+    assert saved.digest == hash_integers(FIRST)
 
 
 def test_second_vector_is_refused_in_the_open_round_also_after_a_restart():

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -66,14 +67,14 @@ class Voter:
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
         self._view_time = self._clock.now
-        self._is_synced = False
+        self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = read_saved_vote(disk, epoch.round_number)
         # A vote of this height was sent before a restart. The leader asks if fragments are missing.
         self._should_disperse = self._saved is None or self._saved.height != epoch.height
         if self._saved is not None:
             self._outbox.count_mark(Mark.VOTE_RELOADED)
-            disk.call_after_sync(self._handle_sync)
+            disk.call_after_sync(partial(self._handle_sync, self._saved.digest))
 
     @property
     def is_waiting(self) -> bool:
@@ -97,9 +98,8 @@ class Voter:
         vote_id = get_vote_id(vote.digest)
         if self.admitted_id == vote_id and vote.digest != self._saved.digest:
             # It was sent before the disk was lost. Only a saved vote is resubmitted after an abort.
-            self._is_synced = False
             self._save_vote(vote)
-        if self.admitted_id == vote_id and self._is_synced:
+        if self.admitted_id == vote_id and self._synced_digest == vote.digest:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
         # A vote that was ever saved stays pending even if another vector is admitted: after an
         # abort, it may still be counted.
@@ -187,9 +187,9 @@ class Voter:
         self._saved = SavedVote(vote.digest, self._epoch.height, slices, replaced_ids)
         disk = self._disk
         disk.write_row(Key(Table.VOTE, self._epoch.round_number), encode_value(self._saved))
-        disk.call_after_sync(self._handle_sync)
+        disk.call_after_sync(partial(self._handle_sync, vote.digest))
 
-    def _handle_sync(self) -> None:
-        self._is_synced = True
+    def _handle_sync(self, digest: bytes) -> None:
+        self._synced_digest = digest
         if self._is_answered:
             self._outbox.notify_progress()
