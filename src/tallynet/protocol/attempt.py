@@ -94,6 +94,7 @@ class Attempt:
         self.cell = cell
         self.store = store
         self.round_status: RoundStatus | None = None
+        self._runner = height_state.runner
         self._freshness = freshness
         self._forwarder = forwarder
         self._retries = detector.create_retries()
@@ -227,6 +228,7 @@ class Attempt:
             self._send_freshness_request()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
+        self._probe_successors()
         self._migration.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
@@ -241,6 +243,14 @@ class Attempt:
                 self._warm_up()
         if self._warm_up_time is None and self.is_ready:
             self._ensure_connections()
+
+    def _probe_successors(self) -> None:
+        """Find the silent peers on the way of the tally and the labels before those are sent."""
+        closing_time = self.holder.closing_time
+        is_recent = self._clock.now < closing_time + 2 * self._detector.hedge_timeout_seconds
+        if is_recent and not self.relay.has_proposal():
+            self._runner.probe_consumers(closing_time)
+            self.relay.probe_children(closing_time)
 
     def _send_freshness_request(self) -> None:
         height = self.epoch.height

@@ -147,6 +147,14 @@ class FailureDetector:
                 return peer
         return None
 
+    def select_responder(self, candidates: Iterable[int], start_time: float) -> int | None:
+        """Like `select_peer`, but probe each candidate only until it answers after `start_time`."""
+        for peer in candidates:
+            is_heard = self.was_heard_since(peer, start_time)
+            if self.watch_peer(peer) if is_heard else self.probe_peer(peer, start_time):
+                return peer
+        return None
+
     def select_substitute(
         self, candidates: Iterable[int], current: int | None, wait_start: float | None = None
     ) -> int | None:

@@ -61,6 +61,7 @@ class Holder:
         self._states = CellStateCache()
         self._reporter = ReceiptReporter(environment, disk, cell, store)
         self._standby = SliceStandby(environment, detector, cell, store, state)
+        self.closing_time = -math.inf  # of the last sign that the cell is closing
         self._counting_time = math.inf  # when to count the slices that are here
 
     @property
@@ -104,6 +105,8 @@ class Holder:
         self._report_last_votes()
 
     def handle_closed(self, sender: int, message: CellClosed) -> None:
+        self.closing_time = self._clock.now
+        self._clock.schedule_check(self.closing_time)
         log = self._acceptor.state.log
         # A log of the committing ballot or of a later one starts with the committed entries.
         if log.ballot >= message.ballot and len(log.entries) >= message.length:
@@ -162,5 +165,5 @@ class Holder:
 
     def _schedule_counting(self) -> None:
         """Count while the cell's log commits, in the next check, after the receipts are sent."""
-        self._counting_time = self._clock.now
+        self._counting_time = self.closing_time = self._clock.now
         self._clock.schedule_check(self._counting_time)

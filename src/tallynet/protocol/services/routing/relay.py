@@ -132,6 +132,14 @@ class Relay:
         standby_children = () if own_node is None else self._layout.list_standby_children(own_node)
         return [*servers.values(), *(self._layout.ranked[child] for child in standby_children)]
 
+    def probe_children(self, start_time: float) -> None:
+        """Find out which inner nodes below this peer will need a substitute."""
+        layout, own_node = self._layout, self._layout.get_node(self._index)
+        nodes = [ROOT_NODE] if ROOT_NODE in self._broadcasts else []
+        for node in nodes if own_node is None else (*nodes, own_node):
+            for child in filter(layout.get_child_nodes, layout.get_child_nodes(node)):
+                self._detector.select_responder(layout.iterate_node_candidates(child), start_time)
+
     def has_proposal(self) -> bool:
         """Return whether at least the start of a proposal has arrived."""
         return any(broadcast.is_accept for broadcast in self._broadcasts.values())

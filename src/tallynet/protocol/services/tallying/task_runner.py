@@ -84,6 +84,7 @@ class TaskRunner:
         self._counting_jobs: list[_Job] = []
         self._waiting_jobs: dict[Edge, list[_Job]] = {}
         self._retries = detector.create_retries()
+        self._closing_time = -math.inf
         self._is_current = self._epoch.height == self._store.current_height
         cell = self._epoch.layout.get_cell(self._index)
         if self._is_current and cell and self._index in cell.holders[: cell.slice_count]:
@@ -111,6 +112,13 @@ class TaskRunner:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
         for job in self._counting_jobs:
             self._count_votes(job, self._store.fragments)
+
+    def probe_consumers(self, closing_time: float) -> None:
+        """Push each output to a substitute too, if its consumer is silent since `closing_time`."""
+        if self._store.allows_hedges:
+            self._closing_time = closing_time
+            for job in list(self._jobs.values()):
+                self._push_output(job)
 
     def demand_task(self, task: Task, unreachable: PeerSet, is_substitute_allowed: bool) -> None:
         job = self._get_job(task)
@@ -346,10 +354,14 @@ class TaskRunner:
             self._outbox.notify_progress()
         elif job.task == self._graph.root:
             self._clock.schedule_check(self._clock.now)  # for the proposer
-        elif self._is_current:
+        self._push_output(job)
+
+    def _push_output(self, job: _Job) -> None:
+        if self._is_current and job.task is not None:
             for consumer, edge in self._graph.list_consumers(job.task):
                 for executor in self._list_recipients(consumer):
-                    job.subscribers[executor, edge] = 0
+                    if job.output is not None:
+                        job.subscribers[executor, edge] = 0
         self._publish_output(job)
 
     def _list_recipients(self, consumer: Task) -> list[int]:
@@ -357,7 +369,8 @@ class TaskRunner:
         if self._graph.get_kind(consumer) is TaskKind.LABEL:
             return [self._index]
         executors = self._graph.iterate_executors(consumer, self._epoch.height)
-        executor, owner = self._detector.select_peer(executors), self._get_owner(consumer)
+        executor = self._detector.select_responder(executors, self._closing_time)
+        owner = self._get_owner(consumer)
         return [owner] if executor is None or executor == owner else [executor, owner]
 
     def _publish_output(self, job: _Job) -> None:
