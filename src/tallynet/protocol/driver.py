@@ -1,10 +1,12 @@
 """What every driver of a `Peer` does with its effects. The runtime and simulator add the I/O."""
 
+import itertools
 import math
 from abc import ABC, abstractmethod
 
 from tallynet.protocol.interface import Effects, WriteBatch
 from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.frames import split_frames
 from tallynet.protocol.peer import Peer
 
 TIMER_RESOLUTION_SECONDS = 0.001  # libuv rounds a delay to whole milliseconds
@@ -25,8 +27,11 @@ class PeerDriver(ABC):
         messages_by_peer: dict[int, list[Message]] = {}
         for peer, message in effects.messages:
             messages_by_peer.setdefault(peer, []).append(message)
-        for peer, messages in messages_by_peer.items():
-            self._send_messages(peer, messages)
+        # Each child of a relay gets a chunk in turn, and can forward it while the next ones arrive.
+        for frames in itertools.zip_longest(*map(split_frames, messages_by_peer.values())):
+            for peer, messages in zip(messages_by_peer, frames, strict=True):
+                if messages is not None:
+                    self._send_messages(peer, messages)
         for peer in effects.connections:
             self._connect_peer(peer)
         self._deadline = effects.deadline

@@ -51,15 +51,11 @@ def split_frames(messages: list[Message]) -> list[list[Message]]:
 
 
 def encode_frames(messages: list[Message]) -> list[bytes]:
-    return [data for frame in split_frames(messages) for data in _encode_in_parts(frame)]
-
-
-def _encode_in_parts(messages: list[Message]) -> list[bytes]:
     """Give each large message its own frame, so that the transport can recognize a repeat."""
     data, middle = encode_messages(messages), len(messages) // 2
     if len(data) <= 4 * LARGE_FRAME_BYTES or not middle:
         return [data]
-    return _encode_in_parts(messages[:middle]) + _encode_in_parts(messages[middle:])
+    return encode_frames(messages[:middle]) + encode_frames(messages[middle:])
 
 
 def decode_messages(data: bytes) -> list[Message]:

@@ -67,11 +67,9 @@ class SliceStandby:
     def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
             self._closed_time = min(self._closed_time, self._clock.now)
-        # By then the executor has sent its output, or the consumer has found that it is overdue.
-        if (
-            not self._assignments
-            or self._clock.now > self._closed_time + self._detector.hedge_timeout_seconds
-        ):
+        # By then an executor that fell silent before the close is overdue.
+        end_time = self._closed_time + 2 * self._detector.hedge_timeout_seconds
+        if not self._assignments or self._clock.now > end_time:
             return
         for slice_index, assignment in self._assignments.items():
             if not (assignment.executor == self._index or self._store.allows_hedges):
