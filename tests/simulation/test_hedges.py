@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.placement.delegation import iterate_delegates
@@ -123,6 +124,49 @@ def test_restarted_peer_is_ready_before_a_silent_peer_times_out():
         start_peers(simulation, [peer])
 
         assert simulation.scheduler.now - start_time < FIXED_RATES.ping_interval_seconds
+
+
+@pytest.mark.parametrize("outage_seconds", [11, 13])
+def test_waiting_voter_follows_a_leader_that_returns(outage_seconds):
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    leader = epoch.layout.get_cell(LAST_VOTER).get_first_leader(epoch.height)
+    simulation.stop_peers([leader])
+    admit_votes(simulation, set(range(40)) - {leader})
+    simulation.network.lost_types = {Receipts}  # the vote stays pending, and its pings back off
+    submit_votes(simulation, [LAST_VOTER])
+    simulation.scheduler.advance_time(outage_seconds)
+    senders = []
+    simulation.hooks.on_send.append(
+        lambda process, destination, frame: senders.extend(
+            process.index for m in frame if type(m) is AdmitRequest and destination == leader
+        )
+    )
+    simulation.start_peers([leader])
+
+    simulation.wait_until(lambda: LAST_VOTER in senders, 1.5, "the request to the leader")
+
+
+def test_fragments_are_sent_again_on_connections_that_fail_at_their_first_use():
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(LAST_VOTER)
+    delegate = next(iterate_delegates(epoch.layout, cell, epoch.height, LAST_VOTER))
+    stale_peers = set(cell.holders[-4:]) - {delegate}
+
+    def reset_connection(process, destination, frame):
+        if destination in stale_peers and StoreFragments in map(type, frame):
+            stale_peers.remove(destination)
+            frame.clear()
+            transport = simulation.network.transports[process.index]
+            simulation.scheduler.call_later(0.01, transport.reset_connection, destination)
+
+    simulation.hooks.on_send.insert(0, reset_connection)
+    start_time = simulation.scheduler.now
+    admit_votes(simulation, [LAST_VOTER])
+
+    assert not stale_peers
+    assert simulation.scheduler.now - start_time < FIXED_RATES.receipt_timeout_seconds
 
 
 def test_round_without_faults_has_no_hedge():

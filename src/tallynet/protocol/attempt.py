@@ -314,6 +314,9 @@ class Attempt:
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
         self._absent = absent
+        for peer in self.cell.list_connected_leaders(self.epoch.height, absent):
+            if peer in self._detector.suspected - absent:  # it has returned
+                self._detector.send_ping(peer)
         self.cell_leader.handle_view(leader, absent)
         self._detector.adopt_suspicions(absent)
         self.voter.set_absent_peers(absent)

@@ -126,7 +126,7 @@ class Network:
             return
         if self.lost_types:
             messages = [item for item in messages if get_fault_type(item) not in self.lost_types]
-        encodings = encode_frames(messages)
+        encodings = encode_frames(messages) if messages else []
         is_shared = len(encodings) == 1 and not self._scenario.is_encoded
         for data in encodings:
             content = messages if is_shared else decode_messages(data)

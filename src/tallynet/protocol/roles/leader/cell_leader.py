@@ -191,12 +191,13 @@ class CellLeader:
         self._clock.schedule_tick()
         candidates = self._cell.iterate_leaders(self._epoch.height)
         was_leading, self._is_leading = self._is_leading, self._requests.should_lead(candidates)
+        if was_leading != self._is_leading and not self._is_first_candidate:
+            if self._is_leading:
+                self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
+            self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         if not self._is_leading:
             self._log.stop_leading()
             return
-        if not was_leading and not self._is_first_candidate:
-            self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
-            self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         self._lead_voting()
         self._send_report()
 

@@ -27,6 +27,7 @@ from tallynet.tally.vector import Vector
 
 # The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
 MAX_PING_DELAY_SECONDS = 60.0
+MAX_HEDGED_UPLOAD_COUNT = 2
 
 
 class Uploader:
@@ -57,15 +58,17 @@ class Uploader:
 
     def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
         """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
+        # Another upload costs another dispersal, so only a small vote is hedged, and not often.
+        is_small = is_worth_batching(slices)
+        is_hedged = self._upload_count <= MAX_HEDGED_UPLOAD_COUNT and is_replicated(
+            max(map(len, slices)), len(slices)
+        )
         if not self._upload_count:
             self._upload_time = self._clock.now
-        # A second upload costs a second dispersal, so only one small vote is hedged.
-        is_hedged = self._upload_count <= 1 and is_replicated(max(map(len, slices)), len(slices))
-        candidates = self._iterate_delegates(is_worth_batching(slices))
+            if is_hedged:
+                self._probe_standby(is_small)
+        candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
-        if is_hedged and not self._upload_count and delegate != self._index:
-            # A later probe of the standby would wait behind the upload.
-            self._detector.select_peer(candidates, self._upload_time)
         assert delegate is not None  # the last candidate is this peer
         if delegate == self._delegate:
             return
@@ -106,6 +109,12 @@ class Uploader:
             self._bases.remove_base((self._index, sender))
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
+
+    def _probe_standby(self, is_small: bool) -> None:
+        """Call it before the upload, behind which the probe would wait."""
+        delegates = filter(self._detector.watch_peer, self._iterate_delegates(is_small))
+        if next(delegates) != self._index:
+            self._detector.probe_peer(next(delegates), self._upload_time)
 
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:

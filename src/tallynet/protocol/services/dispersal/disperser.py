@@ -9,6 +9,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import lru_cache
+from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
@@ -66,6 +67,13 @@ class _Dispersal:
 _Queue = dict[int, list[tuple[_Dispersal, int]]]
 
 
+class _Transmission(NamedTuple):
+    expiry: float
+    holder: int
+    session: int
+    message: StoreFragments
+
+
 @lru_cache(maxsize=2)
 def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
     """Return each (slice index, holder) by which every slice is on two holders that are present."""
@@ -110,6 +118,7 @@ class Disperser:
         self._batch: list[_Dispersal] = []  # not queued yet
         self._queue: _Queue = {}
         self._replica_queue: _Queue = {}  # an admission does not wait for it
+        self._transmissions: list[_Transmission] = []  # the recent ones
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
 
     @property
@@ -201,8 +210,21 @@ class Disperser:
     def check_timeouts(self) -> None:
         if self._batch and self._clock.check_deadline(self._burst_end_time):
             self._queue_batch()
+        if self._transmissions:
+            self._repeat_lost_messages()
         if self._queue or self._replica_queue:
             self._send_fragments()
+
+    def _repeat_lost_messages(self) -> None:
+        """A connection that the other side has dropped fails at its first use, so send again."""
+        transmissions, self._transmissions = self._transmissions, []
+        for item in transmissions:
+            if self._clock.now > item.expiry:
+                continue
+            if self._detector.get_session(item.holder) == item.session:
+                self._transmissions.append(item)
+            else:
+                self._outbox.send_message(item.holder, item.message)
 
     def _queue_batch(self) -> None:
         cell, batch, self._batch = self._cell, self._batch, []
@@ -257,7 +279,12 @@ class Disperser:
         ) and self._idle_time < now + burst_seconds:
             items = queue.pop(holder := next(iter(queue)))
             fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
-            self._outbox.send_message(holder, StoreFragments(self._epoch.height, fragments))
+            message = StoreFragments(self._epoch.height, fragments)
+            self._outbox.send_message(holder, message)
+            if holder not in self._detector.suspected:
+                expiry = now + self._detector.hedge_timeout_seconds
+                session = self._detector.get_session(holder)
+                self._transmissions.append(_Transmission(expiry, holder, session, message))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
             self._idle_time += min(byte_count, INITIAL_WINDOW_BYTES) * seconds_per_byte
             for dispersal, _ in items:
