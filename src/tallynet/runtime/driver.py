@@ -192,8 +192,9 @@ class Driver(PeerDriver):
         transport, member = self.transport, self.directory.config.member
         exclusion = transport.exclusion
         if (registry := self.peer.registry) is not self._registry:
-            self._registry = registry
-            transport.disconnect_revoked_peers()
+            old, self._registry = self._registry, registry
+            if old is None or (old.indices, old.removed) != (registry.indices, registry.removed):
+                transport.disconnect_revoked_peers()
             if transport.authenticator.is_revoked(member.index, member.public_key):
                 exclusion = "removed" if member.index in registry.removed else "duplicate_index"
         if exclusion is None or self._exclusion is not None:

@@ -8,7 +8,7 @@ each holder one message for all of them. See journal/dispersal.md.
 import heapq
 import itertools
 from collections.abc import Iterator, Mapping, Sequence
-from functools import lru_cache
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -33,6 +33,10 @@ MAX_BATCHED_SLICE_BYTES = 1_000
 MAX_REPLICATED_VOTE_BYTES = 48_000
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
+# By placement and cell: the last height asked for, and its delegates. A placement of 40,000 peers
+# takes 0.9 MB, so the cache must not keep one alive.
+_assignments = WeakKeyDictionary[Placement, dict[int, tuple[int, Mapping[int, int]]]]()
+
 
 def is_worth_batching(slices: Sequence[bytes]) -> bool:
     return sum(map(len, slices)) <= MAX_BATCHED_SLICE_BYTES * len(slices)
@@ -54,7 +58,11 @@ def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
 
     The assignment lasts as long as the placement and its leaders, and so do the connections.
     """
-    return assign_delegates(layout.placement, cell.index, height - height % HEIGHTS_PER_ROTATION)
+    by_cell = _assignments.setdefault(layout.placement, {})
+    height -= height % HEIGHTS_PER_ROTATION
+    if cell.index not in by_cell or by_cell[cell.index][0] != height:
+        by_cell[cell.index] = height, assign_delegates(layout.placement, cell.index, height)
+    return by_cell[cell.index][1]
 
 
 def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> Iterator[int]:
@@ -74,7 +82,6 @@ def _get_rate(member: Member) -> int:
     return min(get_uplink_kbps(member), MAX_KBPS)  # no higher hint can be checked
 
 
-@lru_cache(maxsize=8)
 def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapping[int, int]:
     """Give each voter, slowest first, the holder that would finish sending its votes first.
 

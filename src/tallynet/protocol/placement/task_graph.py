@@ -14,7 +14,7 @@ import enum
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from tallynet.consensus.messages import Natural
@@ -93,10 +93,23 @@ def _plan_stages(settings: Settings, cell_count: int, slice_count: int) -> list[
 class TaskGraph:
     def __init__(self, settings: Settings, layout: Layout) -> None:
         self._layout = layout
-        self._stages = _plan_stages(settings, len(layout.cells), layout.slice_count)
-        self._tally_stage = [stage.kind for stage in self._stages].index(TaskKind.LABEL) - 1
-        self.tally_part_starts = self._stages[self._tally_stage].part_bounds[:-1]
-        self.root = Task(len(self._stages) - 1, 0, 0)
+        self._settings = settings
+
+    @cached_property
+    def _stages(self) -> list[_Stage]:
+        return _plan_stages(self._settings, len(self._layout.cells), self._layout.slice_count)
+
+    @cached_property
+    def _tally_stage(self) -> int:
+        return [stage.kind for stage in self._stages].index(TaskKind.LABEL) - 1
+
+    @cached_property
+    def root(self) -> Task:
+        return Task(len(self._stages) - 1, 0, 0)
+
+    @property
+    def tally_part_starts(self) -> list[int]:
+        return self._stages[self._tally_stage].part_bounds[:-1]
 
     def get_kind(self, task: Task) -> TaskKind:
         return self._stages[task.stage].kind

@@ -6,9 +6,9 @@ and the round is too short for a loss to be likely.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -101,18 +101,12 @@ class Disperser:
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
-        self.delegates = get_delegates(epoch.layout, cell, epoch.height)
         self._on_vote = on_vote
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
         self._bases = bases
         self._dispersals: dict[int, _Dispersal] = {}  # by voter
-        self._expected_voters = {
-            voter
-            for voter in (self._index, *self.delegates)
-            if self.delegates.get(voter, voter) == self._index and voter in epoch.layout.reachable
-        }
         self._absent = NO_PEERS  # according to the cell's leader
         self._burst_end_time = math.inf  # finite once a vote of the cell has been seen
         self._batch: list[_Dispersal] = []  # not queued yet
@@ -120,6 +114,17 @@ class Disperser:
         self._replica_queue: _Queue = {}  # an admission does not wait for it
         self._transmissions: list[_Transmission] = []  # the recent ones
         self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
+
+    @cached_property
+    def delegates(self) -> Mapping[int, int]:
+        """After a rebalance they take milliseconds, for which the last labels must not wait."""
+        return get_delegates(self._epoch.layout, self._cell, self._epoch.height)
+
+    @cached_property
+    def _expected_voters(self) -> set[int]:
+        index, reachable = self._index, self._epoch.layout.reachable
+        voters = (v for v in (index, *self.delegates) if self.delegates.get(v, v) == index)
+        return {voter for voter in voters if voter in reachable}
 
     @property
     def is_idle(self) -> bool:
