@@ -1,4 +1,4 @@
-"""The sizing simulation: its link, transport and CPU models, its checks, and whole fleets."""
+"""The sizing simulation: its schedule, its CPU model, and whole fleets."""
 
 import gc
 from collections import Counter
@@ -13,18 +13,13 @@ from click.testing import CliRunner
 from tallynet.cli.main import main
 from tallynet.protocol.chain import history
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation import reference
-from tallynet.simulation.link import MOBILE_LINKS
+from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK
+from tallynet.simulation.machine import Machine, MachineClass
 from tallynet.simulation.scheduler import Scheduler
-from tallynet.simulation.sizing import cpu
-from tallynet.simulation.sizing.checks import check_round, compute_plurality
-from tallynet.simulation.sizing.client import ClientRound
+from tallynet.simulation.sizing import sharing
 from tallynet.simulation.sizing.fleet import simulate_fleet
 from tallynet.simulation.sizing.model import FleetModel, MassFault
-from tallynet.simulation.sizing.schedule import assign_links, draw_faults, draw_submit_times
-from tallynet.simulation.sizing.scheduler import BucketScheduler
-from tallynet.simulation.sizing.trace import Tracer
+from tallynet.simulation.sizing.schedule import assign_links, draw_outages, draw_submit_times
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
 
@@ -41,29 +36,21 @@ def generate_vote(round_number, index):
     return np.random.default_rng([round_number, index]).integers(-1, 4, 240, np.int32)
 
 
-def run_fleet(tracer=None, **changes):
+def run_fleet(write_trace_line=None, **changes):
     reports = []
-    simulate_fleet(replace(MODEL, **changes), generate_vote, reports.append, tracer)
+    simulate_fleet(replace(MODEL, **changes), generate_vote, reports.append, write_trace_line)
     return reports
 
 
-def test_bucket_scheduler_runs_events_in_the_order_of_the_plain_one():
-    def record_order(scheduler):
-        random, order = Random(0), []
-
-        def handle_event(number):
-            order.append((scheduler.now, number))
-            if number < 5_000:
-                delay = random.choice([0, 0.0001, 0.0005, random.random() / 100])
-                scheduler.call_later(delay, handle_event, number + 50)
-
-        for number in range(50):
-            scheduler.call_later(0, handle_event, number)
-        for _ in range(20):
-            scheduler.advance_time(0.1)
-        return order
-
-    assert record_order(BucketScheduler()) == record_order(Scheduler())
+def test_jobs_share_the_cores_equally():
+    scheduler, end_times = Scheduler(), []
+    machine = Machine(scheduler, MachineClass(core_count=2))
+    for start_time, cpu_seconds in [(0, 2), (0, 2), (0, 5), (1.5, 0.5)]:
+        arguments = cpu_seconds, lambda: end_times.append(scheduler.now)
+        scheduler.call_later(start_time, machine.run_job, *arguments)
+    scheduler.advance_time(10)
+    # A job has 2/3 of a core until 1.5 s, 1/2 until 2.5 s, 2/3 until 3.25 s, and then a whole one.
+    assert end_times == pytest.approx([2.5, 3.25, 3.25, 6.25])
 
 
 @pytest.mark.parametrize(("is_cached_by_peer", "expected_seconds"), [(False, 12), (True, 6)])
@@ -71,34 +58,18 @@ def test_memoized_call_is_charged_as_on_a_real_peer(
     monkeypatch, is_cached_by_peer, expected_seconds
 ):
     calls = []
-    monkeypatch.setattr(cpu.time, "thread_time", lambda: 3 * len(calls))
-    meter = cpu.CpuMeter()
+    monkeypatch.setattr(sharing.time, "thread_time", lambda: 3 * len(calls))
+    meter = sharing.CpuMeter()
     function = meter.memoize(calls.append, lambda value: value, is_cached_by_peer)
     for peer in (0, 0, 1, 1):
-        meter.peer = peer
+        meter.read_time(peer)
         function("argument")
-    assert (len(calls), meter.read_time()) == (1, expected_seconds)
+    assert (len(calls), meter.read_time(0)) == (1, expected_seconds)
 
 
 def test_links_follow_the_weights():
-    counts = Counter(assign_links(MODEL, Random(0)))
+    counts = Counter(assign_links(MOBILE_LINKS, 60, Random(0)))
     assert [counts[link] for link in MOBILE_LINKS] == [12, 30, 18]
-
-
-def test_plurality_equals_the_naive_tally():
-    pool = [generate_vote(1, index) for index in range(3)]
-    votes = [pool[index] for index in (2, 0, 2, 1)]
-    rows = reference.count_rows([vote.tolist() for vote in votes], 240)
-    assert compute_plurality(votes).tolist() == reference.compute_labels(rows)
-
-
-def test_check_rejects_an_acknowledged_vote_that_is_not_counted():
-    vote = Vote(generate_vote(1, 0), b"")
-    clients = {peer: ClientRound(1, vote, 0.0, acknowledged_attempt=1) for peer in range(2)}
-    check_round(clients, [0, 1], 1)
-    check_round(clients, [0], 2)
-    with pytest.raises(ViolationError, match="peer 1 is not counted"):
-        check_round(clients, [0], 1)
 
 
 def test_wrong_labels_end_the_run_and_the_patches_are_removed(monkeypatch):
@@ -117,7 +88,7 @@ def test_run_without_cpu_time_is_reproducible_and_counts_every_vote():
         (60, [])
     ] * 2
     assert reports[1].sent_bytes.mean == pytest.approx(reports[1].received_bytes.mean, rel=0.01)
-    type_bytes = sum(item.sent_bytes for item in reports[1].traffic.values())
+    type_bytes = sum(1000 * kb for (_, key), kb in reports[1].traffic.items() if key == "KB out")
     assert type_bytes == pytest.approx(60 * reports[1].sent_bytes.mean, rel=0.01)
     assert list(reports[1].milestones)[1:] == ["last cell closed", "proposed", "chosen"]
     assert sorted(reports[1].milestones.values()) == list(reports[1].milestones.values())
@@ -136,6 +107,14 @@ def test_run_without_cpu_time_is_reproducible_and_counts_every_vote():
 def test_slower_device_delays_the_labels(changes):
     (baseline,), (slower,) = run_fleet(round_count=1), run_fleet(round_count=1, **changes)
     assert slower.labels_seconds.p99 > baseline.labels_seconds.p99
+
+
+def test_peers_that_share_a_core_get_their_labels_later():
+    (own,), (shared,) = (
+        run_fleet(round_count=1, cpu_scale=1, links=(UNLIMITED_LINK,), machines=machines)
+        for machines in ((), (MachineClass(),))
+    )
+    assert shared.labels_seconds.p99 > 2 * own.labels_seconds.p99
 
 
 @pytest.mark.parametrize("action", ["kill", "vanish"])
@@ -168,7 +147,7 @@ LIVE_FLEET = {
 def test_dropouts_are_disjoint_and_late_ones_have_voted():
     model, random = replace(MODEL, peer_count=400, **LIVE_FLEET), Random(0)
     times = draw_submit_times(model, range(400), random)
-    faults = draw_faults(model, 1, times, range(100), random)
+    faults = draw_outages(model, 1, times, range(100), random)
     peers = [peer for fault in faults for peer in fault.peers]
     assert (max(times.values()), len(set(peers)), len(peers)) == (25, 60, 60)
     assert min(peers) >= 100
@@ -180,7 +159,7 @@ def test_dropouts_are_disjoint_and_late_ones_have_voted():
 def test_live_fleet_counts_every_undisturbed_vote_and_traces_its_critical_path():
     lines = []
     changes = {"outbound_only_percent": 40, "packet_loss_percent": 0.5, "hints": "wrong"}
-    reports = run_fleet(Tracer(lines.append), **LIVE_FLEET, **changes)
+    reports = run_fleet(lines.append, **LIVE_FLEET, **changes)
     assert [report.missed_undisturbed for report in reports] == [[], []]
     assert sum(line.endswith("\tstart\n") for line in lines) == 60 + 2 * 3
     times = [step.time for step in reports[1].critical_path]
@@ -188,7 +167,7 @@ def test_live_fleet_counts_every_undisturbed_vote_and_traces_its_critical_path()
     assert times[-1] == pytest.approx(reports[1].labels_seconds.maximum)
 
 
-@pytest.mark.parametrize("vote_kind", ["new-probes", "close", "random"])
+@pytest.mark.parametrize("vote_kind", ["new-probes", "close", "sparse", "random"])
 def test_options_override_the_workload(vote_kind):
     arguments = f"--peers 5 --probes 500 --rounds 1 --workload keyboard --votes {vote_kind}"
     result = CliRunner().invoke(main, ["simulate-fleet", *arguments.split()])

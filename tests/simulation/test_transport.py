@@ -28,19 +28,19 @@ class Recorder:
         )
         self._scheduler, self._outbound_only = scheduler, outbound_only
 
-    def receive_frame(self, sender, messages):
+    def receive_frame(self, sender, messages, frame):
         self.frames.append((self._scheduler.now, messages[0].height))
 
-    def report_failure(self, remote):
+    def report_failure(self, remote, is_refused):
         self.failure_times.append(self._scheduler.now)
 
-    def add_event(self, handler, remote):
+    def add_event(self, name, handler, remote):
         handler(remote)
 
     def can_dial(self, peer):
         return peer not in self._outbound_only
 
-    def charge_cpu(self, seconds):
+    def report_handshake(self):
         pass
 
 
@@ -56,11 +56,11 @@ def build_network(links, outbound_only=()):
     environment = Environment(scenario, scheduler, Random(0), Hooks())
     network, recorders = Network(environment), [Recorder(scheduler, outbound_only) for _ in links]
     for member, recorder in zip(members, recorders, strict=True):
-        network.add_node(Node(environment, member))
+        network.add_node(Node(environment, member, None))
         network.transports[member.index].start(recorder)
     transports = list(network.transports.values())
     for peer in range(1, len(links)):
-        transports[0].connect_peer(peer, 0)
+        transports[0].connect_peer(peer)
     scheduler.advance_time(1)
     for transport in transports:
         transport.reset_counters()
@@ -133,11 +133,11 @@ def test_outbound_only_peer_is_reached_only_over_its_own_connection():
 
 def test_frames_arrive_in_order_at_the_first_retransmission_after_a_heal():
     scheduler, (sender, _), recorders = build_network([MEGABYTE_LINK] * 2)
-    sender.partitions = 1
+    sender.is_silent = True
     for height in range(2):
         sender.send_frame(1, build_frame(height, 10, scheduler.now))
         scheduler.advance_time(0.5)
-    sender.partitions = 0
+    sender.is_silent = False
     scheduler.advance_time(20)
     expected_time = pytest.approx(1.02 + 0.24 * (1 + 2 + 4) + 0.02, abs=0.001)
     assert recorders[1].frames == [(expected_time, 0), (expected_time, 1)]
@@ -149,7 +149,7 @@ def test_half_open_connection_is_replaced_by_a_new_dial():
     first.is_silent = True
     first.stop()
     first.start(recorders[0])
-    first.connect_peer(1, 1.0)
+    first.connect_peer(1)
     scheduler.advance_time(1)
     assert (recorders[1].failure_times, recorders[1].reconnections) == ([], [0])
     second.send_frame(0, build_frame(7, 10, 2.0))
@@ -167,7 +167,7 @@ def test_large_frame_is_not_sent_while_its_copy_is_in_transit():
 
 def test_frame_is_divided_among_its_message_types():
     shares = Frame([Pong(0), Ping(0), Pong(0)], b"", 0).compute_type_shares()
-    assert shares == [("Pong", pytest.approx(12 / 19)), ("Ping", pytest.approx(7 / 19))]
+    assert shares == pytest.approx({"Pong": 12 / 19, "Ping": 7 / 19})
 
 
 def test_idle_connections_above_the_limit_are_closed():

@@ -53,7 +53,8 @@ def test_averaged_labels_of_any_range_match_the_naive_reference(
     tally, averaged_count = count_votes(votes, 0), min(averaged_count, votes.shape[1])
     parts = [tally.select_rows(*bounds) for bounds in pairwise(split_range(0, tally.stop, 3))]
     labels = np.concatenate([part.compute_labels(tally.stop - averaged_count) for part in parts])
-    assert labels.tolist() == reference.compute_labels(count_naively(votes), averaged_count)
+    expected = reference.compute_labels(reference.count_rows(list(votes)), averaged_count, 1)
+    assert labels.tolist() == expected.vector.tolist()
 
 
 def test_mean_excludes_abstentions_and_rounds_half_to_even() -> None:

@@ -84,6 +84,29 @@ def build_close_votes(probe_count: int, seed: int) -> VoteGenerator:
     return generate_vote
 
 
+def build_sparse_votes(probe_count: int, seed: int) -> VoteGenerator:
+    """60% of a vote abstains, 28% is the probe's usual class, and 12% is the peer's own.
+
+    Another 1% changes in each round, and each 50th probe has two classes that tie.
+    """
+
+    def draw_words(*key: int) -> tuple[Vector, Array]:
+        ranks, draws = np.random.default_rng([seed, *key]).random((2, probe_count))
+        return (CLASS_COUNT**ranks).astype(np.int32) - 1, draws
+
+    usual_words, _ = draw_words()
+
+    def generate_vote(round_number: int, index: int) -> Vector:
+        own_words, draws = draw_words(1, index)
+        new_words, changes = draw_words(2, index, round_number)
+        vote = np.where(draws < 0.6, ABSTAIN, np.where(draws < 0.88, usual_words, own_words))
+        vote = np.where(changes < 0.01, new_words, vote)
+        vote[::50] = (usual_words + (changes < 0.5))[::50]
+        return vote
+
+    return generate_vote
+
+
 def build_random_votes(probe_count: int, seed: int) -> VoteGenerator:
     def generate_vote(round_number: int, index: int) -> Vector:
         random = np.random.default_rng([seed, round_number, index, 1])
@@ -96,5 +119,6 @@ VOTE_KINDS: dict[str, Callable[[int, int], VoteGenerator]] = {
     "keyboard": build_keyboard_votes,
     "new-probes": build_new_probe_votes,
     "close": build_close_votes,
+    "sparse": build_sparse_votes,
     "random": build_random_votes,
 }

@@ -9,8 +9,9 @@ import click
 from tallynet.cli.fleet_votes import VOTE_KINDS
 from tallynet.cli.options import NumberRange
 from tallynet.learning.synthetic import CLASS_COUNT, PROBE_COUNT
-from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT, Settings
+from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, MINIMUM_QUORUM_PERCENT, Settings
 from tallynet.simulation.link import MOBILE_LINKS, LinkClass
+from tallynet.simulation.machine import MachineClass
 from tallynet.simulation.sizing.fleet import simulate_fleet
 from tallynet.simulation.sizing.model import (
     Action,
@@ -24,7 +25,6 @@ from tallynet.simulation.sizing.report import (
     format_summary,
     format_traffic,
 )
-from tallynet.simulation.sizing.trace import Tracer
 from tallynet.simulation.violation import ViolationError
 
 MAX_PEER_COUNT = 100_000
@@ -45,6 +45,16 @@ WORKLOADS: dict[str, dict[str, Any]] = {
     "live_fleet_control": _CONTROL,
     "live_fleet": _LIVE,
     "live_fleet_new_probes": _LIVE | {"vote_kind": "new-probes"},
+    "large_fleet": {  # its rounds without faults; add --machines
+        "round_count": 3,
+        "voting_seconds": 15,
+        "idle_seconds": 20,
+        "submit_distribution": "uniform",
+        "vote_kind": "sparse",
+        "links": [(1, 1_000_000, 1_000_000, 0)],
+        "hints": "mobile",
+        "sync_ms": 1,
+    },
     "mass_dropout": {
         "round_count": 3,
         "vote_kind": "close",
@@ -94,7 +104,7 @@ def _add_number_option(
 @click.option(
     "--probes",
     "probe_count",
-    type=click.IntRange(1, 1_000_000),
+    type=click.IntRange(1, MAXIMUM_PROBE_COUNT),
     default=PROBE_COUNT,
     help="The length of a vote.",
 )
@@ -103,7 +113,8 @@ def _add_number_option(
     "vote_kind",
     type=click.Choice(list(VOTE_KINDS)),
     default="keyboard",
-    help="Next words of skewed text, on fixed or new probes; close majorities; or uniform classes.",
+    help="Next words of skewed text, on fixed or new probes; close majorities; mostly"
+    " abstentions; or uniform classes.",
 )
 @click.option(
     "--link",
@@ -123,7 +134,8 @@ def _add_number_option(
     "--hints",
     type=click.Choice(get_args(Hints)),
     default=FleetModel.hints,
-    help="The uplink rates in the registry: the real ones, those of other peers, or none.",
+    help="The uplink rates in the registry: the real ones, those of other peers, those of the"
+    " default links, or none.",
 )
 @_add_number_option(
     "--outbound-only", "outbound_only_percent", 99, "The percentage of the peers behind NAT."
@@ -141,6 +153,7 @@ def _add_number_option(
 @_add_number_option(
     "--voting-seconds", "voting_seconds", 3_600, "The time over which the votes are submitted."
 )
+@_add_number_option("--idle-seconds", "idle_seconds", 3_600, "The time between two rounds.")
 @click.option(
     "--submit-distribution",
     type=click.Choice(["lognormal", "uniform"]),
@@ -228,6 +241,14 @@ def _add_number_option(
     "A peer's CPU time as a multiple of this machine's. With 0, a run is reproducible.",
 )
 @click.option(
+    "--machines",
+    type=(click.IntRange(1, MAX_PEER_COUNT), click.IntRange(min=1), NumberRange(0, 1_000)),
+    multiple=True,
+    metavar="COUNT CORES SCALE",
+    help="Spread the peers evenly over COUNT machines, whose processes share CORES cores and take"
+    " SCALE times the CPU time; repeatable.  [default: a core for each peer]",
+)
+@click.option(
     "--vote-pool",
     "vote_pool_size",
     type=click.IntRange(min=1),
@@ -250,6 +271,7 @@ def simulate_fleet_command(
     probe_count: int,
     vote_kind: str,
     links: tuple[tuple[int, int, int, int], ...],
+    machines: tuple[tuple[int, int, float], ...],
     round_count: int,
     faults: tuple[tuple[int, Action, float, int, float], ...],
     loss_percent: int,
@@ -278,6 +300,7 @@ def simulate_fleet_command(
     model = FleetModel(
         settings=Settings(probe_count=probe_count, class_count=CLASS_COUNT),
         links=tuple(LinkClass(*link) for link in links) or MOBILE_LINKS,
+        machines=tuple(MachineClass(*item[1:]) for item in machines for _ in range(item[0])),
         round_count=round_count,
         sync_seconds=sync_ms / 1000,
         is_churn_silent=silent,
@@ -300,12 +323,10 @@ def simulate_fleet_command(
         f"Simulating {model.peer_count} peers and {probe_count} probes. No figure is measured."
         f" V is {vote_bytes:,.0f} bytes, one uncompressed vote."
     )
-    tracer = Tracer(trace_file.write if trace_file else None)
     generate_vote = VOTE_KINDS[vote_kind](probe_count, model.seed)
+    write_line = trace_file.write if trace_file else len if critical_path else None
     try:
-        simulate_fleet(
-            model, generate_vote, print_report, tracer if critical_path or trace_file else None
-        )
+        simulate_fleet(model, generate_vote, print_report, write_line)
     except ViolationError as error:
         raise click.ClickException(str(error)) from error
     click.echo(format_summary(reports, vote_bytes))

@@ -19,8 +19,8 @@ from typing import NoReturn, Protocol, cast
 from noise.connection import NoiseConnection
 
 from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
-from tallynet.runtime.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_RECORD_BYTES, FrameCipher, encode_record
 from tallynet.runtime.handshake import (
     PREAMBLE_BYTES,
@@ -174,7 +174,7 @@ class Connection(asyncio.Protocol):
         try:
             self._noise, message = self._owner.authenticator.write_request(*self._request)
         except WireError as error:
-            self._reject(error)
+            self._reject_connection(error)
         else:
             self._write_handshake_record(message)
 
@@ -186,15 +186,15 @@ class Connection(asyncio.Protocol):
         try:
             self._buffer = self._consume_records(data)
         except WireError as error:
-            self._reject(error)
+            self._reject_connection(error)
         if self._timer is None and self._has_partial_frame():
             self._start_progress_timer()
 
     def eof_received(self) -> None:
-        self._end(None if self._has_remote_closed else "closed by the remote side")
+        self._end_connection(None if self._has_remote_closed else "closed by the remote side")
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._end(str(exc) if exc else "closed")
+        self._end_connection(str(exc) if exc else "closed")
 
     async def _open_stream(self, remote: Member, dialer: Dialer) -> None:
         try:
@@ -206,7 +206,7 @@ class Connection(asyncio.Protocol):
             await self._loop.create_connection(lambda: self, sock=tcp_socket)
         except CONNECT_ERRORS as error:
             self._dial_task, self.is_refused = None, isinstance(error, ConnectionRefusedError)
-            self._end(str(error))
+            self._end_connection(str(error))
 
     def _consume_records(self, data: bytes) -> bytes:
         """Handle each complete record of `data`, and return the remaining bytes."""
@@ -253,13 +253,13 @@ class Connection(asyncio.Protocol):
         self.remote_link_id = response.link_id
         self._finish_handshake()
         self.send_frame(b"")
-        self._establish()
+        self._mark_established()
 
     def _handle_confirmation(self, message: bytes) -> None:
         assert self._cipher is not None
         if self._cipher.decrypt_record(message) != b"":
             raise WireError("the first frame is not empty")
-        self._establish()
+        self._mark_established()
 
     def _handle_data(self, message: bytes) -> None:
         assert self._cipher is not None
@@ -282,7 +282,7 @@ class Connection(asyncio.Protocol):
         self._cipher = FrameCipher(self._noise)
         del self._noise
 
-    def _establish(self) -> None:
+    def _mark_established(self) -> None:
         self._cancel_timer()
         self._max_record_bytes = MAX_RECORD_BYTES
         self._handle_record = self._handle_data
@@ -316,27 +316,27 @@ class Connection(asyncio.Protocol):
         if self._progress_bytes >= self._owner.limits.frame_progress_bytes:
             self._start_progress_timer()
         else:
-            self._reject(WireError("a frame is arriving too slowly"))
+            self._reject_connection(WireError("a frame is arriving too slowly"))
 
     def _start_timeout(self, timeout_seconds: float, phase: str) -> None:
         self._cancel_timer()
         failure = f"{phase} timeout after {timeout_seconds:g} s"
-        self._timer = self._loop.call_later(timeout_seconds, self._end, failure)
+        self._timer = self._loop.call_later(timeout_seconds, self._end_connection, failure)
 
     def _cancel_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
 
-    def _reject(self, error: WireError) -> None:
+    def _reject_connection(self, error: WireError) -> None:
         address = self._stream.get_extra_info("peername")
         remote = self.peer if self.peer >= 0 else None
         log_warning("connection_rejected", remote=remote, address=address, reason=str(error))
         if self._cipher is None:
             self._stream.close()  # unlike abort, it sends the refusal that is still buffered
-        self._end(str(error))
+        self._end_connection(str(error))
 
-    def _end(self, failure: str | None) -> None:
+    def _end_connection(self, failure: str | None) -> None:
         if not self._has_ended:
             self.abort()
             self._owner.handle_end(self, failure)

@@ -27,9 +27,7 @@ def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[
     network, settings = simulation.network, simulation.scenario.genesis.settings
     start_time, start_round = simulation.scheduler.now, simulation.last_final_round
     start_abort_count = _count_aborts(simulation)
-    network.message_counts.clear()
-    for transport in network.transports.values():
-        transport.reset_counters()
+    simulation.reset_counters()
     yield
     seconds, peer_count = simulation.scheduler.now - start_time, len(simulation.nodes)
     peer_seconds = (peer_count + _EXTRA_PEER_COUNT) * (seconds + _EXTRA_SECONDS)

@@ -3,41 +3,49 @@
 import math
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import sign_change
 from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation import reference
+from tallynet.simulation import machine, reference
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Node, Process
 from tallynet.simulation.promises import PromiseChecker
 from tallynet.simulation.scenario import OPERATOR_PRIVATE_KEY
 
-_POLL_INTERVAL_SECONDS = 0.9
+LABELS = "labels"  # an answer; the others are the values of `VoteState`
+# The HTTP API repeats a request at these intervals: until its round is final, and from then on.
+_WAIT_POLL_SECONDS, _FETCH_POLL_SECONDS = 10.0, 0.9
 
-_Request = Callable[[Process], bool]  # returns whether it has its final answer
+
+class _Request(NamedTuple):
+    poll: Callable[[Process, int], bool]  # returns whether it has its final answer
+    round_number: int
+    expiry_time: float
 
 
-def _build_vote(values: list[int]) -> Vote:
-    return Vote(np.array(values, np.int32), reference.hash_integers(values))
+def build_vote(values: ArrayLike) -> Vote:
+    vector = np.asarray(values, np.int32)
+    return Vote(vector, reference.hash_integers(vector))
 
 
 class Client:
     def __init__(self, node: Node, chain: Chain, promises: PromiseChecker) -> None:
         self.node = node
-        self.acknowledged_round = 0
-        self.on_acknowledgement: Callable[[Node], None] = lambda _: None
+        self.answer_times: dict[tuple[int, str], float] = {}  # the first, by round and answer
         self._chain = chain
         self._promises = promises
         self._settings = node.environment.scenario.genesis.settings
         self._scheduler = node.environment.scheduler
         self._random = node.environment.random
-        self._votes: dict[int, tuple[Vote, int]] = {}  # by round; with the node's disk_loss_count
-        self._requests: list[tuple[_Request, float]] = []  # each with its expiry
+        self.votes: dict[int, tuple[Vote, int]] = {}  # by round; with the node's disk_loss_count
+        self._requests: list[_Request] = []
         self._poll_time = math.inf
 
     @property
@@ -49,26 +57,29 @@ class Client:
 
     def submit_vote(self, round_number: int, timeout: float = math.inf) -> None:
         """Submit this device's vector. After a lost disk, that may be a different one."""
-        vote, loss_count = self._votes.get(round_number, (None, 0))
+        vote, loss_count = self.votes.get(round_number, (None, 0))
         if vote is None or (
             loss_count != self.node.disk_loss_count and self._random.random() < 0.5
         ):
             vote = self._generate_vote()
-        self._votes[round_number] = (vote, self.node.disk_loss_count)
-        self._add_request(partial(self._poll_vote, round_number, vote), timeout)
+        self.votes[round_number] = (vote, self.node.disk_loss_count)
+        self._add_request(partial(self._poll_vote, vote), round_number, timeout)
 
-    def set_vector(self, round_number: int, values: list[int]) -> None:
-        self._votes[round_number] = (_build_vote(values), self.node.disk_loss_count)
+    def set_vector(self, round_number: int, values: ArrayLike) -> None:
+        self.votes[round_number] = (build_vote(values), self.node.disk_loss_count)
 
     def submit_other_vote(self, round_number: int, timeout: float) -> None:
-        self._add_request(partial(self._poll_vote, round_number, self._generate_vote()), timeout)
+        self._add_request(partial(self._poll_vote, self._generate_vote()), round_number, timeout)
 
     def read_round(self, round_number: int, timeout: float = math.inf) -> None:
         """Read the record and, once the round is final, the labels."""
-        self._add_request(partial(self._poll_round, round_number), timeout)
+        self._add_request(self._poll_round, round_number, timeout)
+
+    def read_labels(self, round_number: int) -> None:
+        self._add_request(self._poll_labels, round_number, math.inf)
 
     def read_tally(self, round_number: int, probes: range, timeout: float = math.inf) -> None:
-        self._add_request(partial(self._poll_tally, round_number, probes), timeout)
+        self._add_request(partial(self._poll_tally, probes), round_number, timeout)
 
     def schedule_poll(self, delay: float = TIMER_RESOLUTION_SECONDS) -> None:
         if self._requests and (time := self._scheduler.now + delay) < self._poll_time:
@@ -76,8 +87,8 @@ class Client:
             self._scheduler.call_later(delay, self._poll_requests, time)
 
     def describe_requests(self) -> str:
-        polls = [poll for poll, _ in self._requests if isinstance(poll, partial)]
-        return ", ".join(f"{poll.func.__name__} of round {poll.args[0]}" for poll in polls)
+        polls = [(getattr(poll, "func", poll), number) for poll, number, _ in self._requests]
+        return ", ".join(f"{poll.__name__} of round {number}" for poll, number in polls)
 
     def _generate_vote(self) -> Vote:
         """Where a peer agrees with the others, it abstains on its own fifth of the probes."""
@@ -87,55 +98,67 @@ class Client:
         for probe in range(len(values)) if probability else ():
             if random.random() < probability:
                 values[probe] = probe % 37 % class_count if probe % 5 != self.node.index % 5 else -1
-        return _build_vote(values)
+        return build_vote(values)
 
-    def _add_request(self, request: _Request, timeout: float) -> None:
+    def _add_request(
+        self, poll: Callable[[Process, int], bool], round_number: int, timeout: float
+    ) -> None:
         if self.node.process is not None:
-            self._requests.append((request, self._scheduler.now + timeout))
+            self._requests.append(_Request(poll, round_number, self._scheduler.now + timeout))
             self.schedule_poll()
 
     def _poll_requests(self, time: float) -> None:
         if time != self._poll_time:
             return
         self._poll_time, process = math.inf, self.node.process
-        if process is not None and process.is_active:
-            self._chain.observe_process(process)
-            self._requests = [
-                (poll, expiry)
-                for poll, expiry in self._requests
-                if not poll(process) and time < expiry
-            ]
-            process.request_flush()
-        self.schedule_poll(_POLL_INTERVAL_SECONDS)
+        if process is None or not process.is_active:
+            self.schedule_poll(_FETCH_POLL_SECONDS)
+            return
+        self._chain.observe_process(process)
+        self._requests = [
+            request
+            for request in self._requests
+            if not request.poll(process, request.round_number) and time < request.expiry_time
+        ]
+        process.request_flush()
+        for _, round_number, expiry_time in self._requests:
+            is_final = round_number <= process.peer.last_final_round
+            interval = _FETCH_POLL_SECONDS if is_final else _WAIT_POLL_SECONDS
+            self.schedule_poll(min(interval, expiry_time - time))
 
-    def _poll_vote(self, round_number: int, vote: Vote, process: Process) -> bool:
-        result = process.peer.requests.submit_vote(round_number, vote, process.clock.read_time())
+    def _send_answer(self, process: Process, round_number: int, answer: str) -> None:
+        def receive_answer() -> None:
+            if (round_number, answer) not in self.answer_times:
+                self.answer_times[round_number, answer] = self._scheduler.now
+                for listener in self.node.environment.hooks.on_answer:
+                    listener(process, round_number, answer)
+
+        self.node.run_job(machine.HTTP_REQUEST_SECONDS, receive_answer)
+
+    def _poll_vote(self, vote: Vote, process: Process, round_number: int) -> bool:
+        result = process.call_peer(process.peer.requests.submit_vote, round_number, vote)
         self._promises.check_vote_result(process, round_number, vote, result)
-        if result.state in (VoteState.PENDING, VoteState.CATCHING_UP):
+        if result.state in (VoteState.PENDING, VoteState.CATCHING_UP, VoteState.ROUND_NOT_OPEN):
             return False
-        note = (
-            f"peer {process.index}, vote {vote.digest[:8].hex()} in round {round_number}: {result}"
-        )
-        self.node.environment.hooks.add_note(note)
-        if result.state is VoteState.ACKNOWLEDGED and round_number > self.acknowledged_round:
-            self.acknowledged_round = round_number
-            self._scheduler.call_later(0, self.on_acknowledgement, self.node)
+        self._send_answer(process, round_number, result.state.value)
         return True
 
-    def _poll_round(self, round_number: int, process: Process) -> bool:
-        peer = process.peer
-        if not peer.is_ready:
+    def _poll_round(self, process: Process, round_number: int) -> bool:
+        if process.peer.is_ready:
+            record = process.peer.requests.get_record(round_number)
+            self._promises.check_record(process, round_number, record)
+        return self._poll_labels(process, round_number)
+
+    def _poll_labels(self, process: Process, round_number: int) -> bool:
+        if not process.peer.is_ready or round_number > process.peer.last_final_round:
             return False
-        self._promises.check_record(process, round_number, peer.requests.get_record(round_number))
-        if round_number > peer.last_final_round:
-            return False
-        if (
-            labels := peer.requests.read_labels(round_number, process.clock.read_time())
-        ) is not None:
+        labels = process.call_peer(process.peer.requests.read_labels, round_number)
+        if labels is not None:
             self._promises.check_labels(process, round_number, labels)
+            self._send_answer(process, round_number, LABELS)
         return labels is not None
 
-    def _poll_tally(self, round_number: int, probes: range, process: Process) -> bool:
+    def _poll_tally(self, probes: range, process: Process, round_number: int) -> bool:
         peer, now = process.peer, process.clock.read_time()
         if not peer.is_ready or round_number > peer.last_final_round:
             return False

@@ -1,13 +1,11 @@
 """A device whose disk is from another chain, as if all other peers were restored from a backup."""
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from tallynet.protocol.interface import Key, Table, VoteState, WriteBatch
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
-from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation import reference
+from tallynet.simulation.client import build_vote
 from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -40,7 +38,7 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     node, hooks = simulation.nodes[peer], Hooks()
     assert node.process is None
     environment = Environment(simulation.scenario, simulation.scheduler, simulation.random, hooks)
-    fork = Node(environment, node.member)
+    fork = Node(environment, node.member, node.host)
     fork.is_diverged = True
     fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, simulation.random.getrandbits(60))
     simulation.network.attach_hooks(hooks)
@@ -53,9 +51,8 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
 def _submit_vote(simulation: Simulation, process: Process) -> None:
     if not process.is_running:
         return
-    peer, values = process.peer, [0] * simulation.scenario.genesis.settings.probe_count
-    vote = Vote(np.array(values, np.int32), reference.hash_integers(values))
-    result = peer.requests.submit_vote(peer.last_final_round + 1, vote, process.clock.read_time())
+    peer, vote = process.peer, build_vote([0] * simulation.scenario.genesis.settings.probe_count)
+    result = process.call_peer(peer.requests.submit_vote, peer.last_final_round + 1, vote)
     if result.state is not VoteState.CATCHING_UP:
         raise ViolationError("divergence", f"peer {process.index} is ready on another chain")
     simulation.scheduler.call_later(_POLL_INTERVAL_SECONDS, _submit_vote, simulation, process)

@@ -7,12 +7,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.interface import Table, WriteBatch
+from tallynet.protocol.interface import Table, VoteState, WriteBatch
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.dispersal import (
-    Admission,
-    StoreFragments,
-)
+from tallynet.protocol.messages.dispersal import Admission, StoreFragments
 from tallynet.protocol.messages.history import Decided
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.divergence import start_diverged_process
@@ -71,12 +68,11 @@ class FaultInjector:
         simulation.hooks.on_send.insert(0, self._corrupt_fragment)
         simulation.hooks.on_send.append(self._handle_send)
         simulation.hooks.on_write.append(self._handle_write)
+        simulation.hooks.on_answer.append(self._handle_answer)
 
     def start_faults(self) -> None:
         self._is_active = True
         self._simulation.network.link_faults = self._scenario.link_faults
-        for client in self._simulation.clients.values():
-            client.on_acknowledgement = self._handle_acknowledgement
         if self._scenario.fault_weights:
             self._schedule_next_fault()
 
@@ -141,9 +137,10 @@ class FaultInjector:
                 self._random.random() * max_delay, partial(self._armed.pop(trigger), node)
             )
 
-    def _handle_acknowledgement(self, node: Node) -> None:
-        if self._is_active and self._random.random() < self._scenario.workload.sleep_probability:
-            self._crash_node(node)
+    def _handle_answer(self, process: Process, _: int, answer: str) -> None:
+        probability = self._scenario.workload.sleep_probability
+        if answer == VoteState.ACKNOWLEDGED.value and self._random.random() < probability:
+            self._call_later(0, partial(self._crash_node, process.node))
 
     def _draw_duration(self) -> float:
         return self._random.random() ** 2 * self._scenario.max_fault_seconds

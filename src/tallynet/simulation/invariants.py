@@ -1,7 +1,6 @@
 """Checks the design's invariants against every message and write, as they happen."""
 
 import itertools
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -151,17 +150,11 @@ class InvariantChecker:
             raise ViolationError("acceptor_status", detail)
 
     def _check_receipts(self, process: Process, message: Receipts) -> None:
-        fragments = self._ledger.heights[message.height].fragments
-        vote_ids = defaultdict(list)
-        for voter, vote_id in fragments:
-            vote_ids[voter].append(vote_id)
+        ledger = self._ledger.heights[message.height]
         for index, voters, checksum in message.receipts:
+            key = (process.index, index)
             synced_ids = [
-                [
-                    item
-                    for item in vote_ids[voter]
-                    if (process.index, index) in fragments[voter, item]
-                ]
+                [item for item in ledger.vote_ids[voter] if key in ledger.fragments[voter, item]]
                 for voter in voters
             ]
             if checksum not in map(combine_vote_ids, itertools.product(*synced_ids)):

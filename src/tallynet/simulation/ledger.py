@@ -37,10 +37,11 @@ class HeightLedger:
     )
     # By cell: the closed log with the highest ballot. It equals the committed one, if there is one.
     closed_sets: dict[int, tuple[Ballot, Admissions]] = field(default_factory=dict)
-    # The (peer, fragment index) of each vote's fragments.
+    # The (peer, fragment index) of each vote's fragments, and the ids of these votes by voter.
     fragments: dict[_VoteKey, set[tuple[int, int]]] = field(
         default_factory=lambda: defaultdict(set)
     )
+    vote_ids: dict[int, set[VoteId]] = field(default_factory=lambda: defaultdict(set))
     corrupt_fragments: set[tuple[_VoteKey, int]] = field(default_factory=set)
 
 
@@ -58,6 +59,7 @@ class Ledger:
                 ledger = self.heights[height]
                 for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):
                     ledger.fragments[voter, vote_id].add((process.index, fragment_index))
+                    ledger.vote_ids[voter].add(vote_id)
                     if data == CORRUPT_FRAGMENT:
                         ledger.corrupt_fragments.add(((voter, vote_id), fragment_index))
 

@@ -25,17 +25,6 @@ UNLIMITED_LINK = LinkClass(1, 10**9, 10**9, 0)
 
 
 class Link:
-    __slots__ = (
-        "_downlink_seconds_per_byte",
-        "delay",
-        "downlink_idle_time",
-        "received_bytes",
-        "sent_bytes",
-        "sent_packets",
-        "uplink_idle_time",
-        "uplink_seconds_per_byte",
-    )
-
     def __init__(self, link_class: LinkClass) -> None:
         self.delay = link_class.delay_ms / 1000
         self.uplink_seconds_per_byte = 8 / 1000 / link_class.uplink_kbps
@@ -46,7 +35,7 @@ class Link:
     def reset_counters(self) -> None:
         self.sent_bytes = self.received_bytes = self.sent_packets = 0
 
-    def send_packets(self, time: float, byte_count: int, packet_count: int) -> float:
+    def send_packets(self, time: float, byte_count: int, packet_count: int = 1) -> float:
         """Return when the last byte leaves the uplink."""
         self.sent_bytes += byte_count
         self.sent_packets += packet_count

@@ -13,7 +13,7 @@ from tallynet.protocol.messages.frames import decode_messages, encode_frames
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.simulation.frames import Frame, get_fault_type
 from tallynet.simulation.link import Link
-from tallynet.simulation.node import FRAME_SECONDS, Environment, Hooks, Node, Process
+from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.scenario import LinkFaults
 from tallynet.simulation.transport import Transport
 
@@ -36,18 +36,18 @@ class Cut:
 
 
 class Network:
-    def __init__(self, environment: Environment, is_counting_types: bool = False) -> None:
+    def __init__(self, environment: Environment) -> None:
         self.scheduler = environment.scheduler
         self.random = environment.random
         self.delivery_rate = (1 - environment.scenario.packet_loss_rate) ** 2  # of two links
-        self.is_counting_types = is_counting_types
+        self.is_counting_types = False  # whether `Transport.traffic` is filled
+        self.delivery_times: dict[str, float] = {}  # likewise: the last of each message type
         self.transports: dict[int, Transport] = {}
         self.link_faults = LinkFaults()
         self.cuts: list[Cut] = []
         self.lost_types: set[type] = set()  # every message of these types is lost
         self.message_counts: Counter[int] = Counter()  # by sender
         self._scenario = environment.scenario
-        self._hooks = environment.hooks
         self.attach_hooks(environment.hooks)
 
     def add_node(self, node: Node) -> None:
@@ -99,11 +99,11 @@ class Network:
         else:
             self._deliver_unless_cut(source, destination, frame)
 
-    def report_failure(self, process: Process, remote: int) -> None:
+    def report_failure(self, process: Process | None, peer: int, is_refused: bool = False) -> None:
         """A process that is not told finds out by its own timeouts."""
         probability = self._scenario.failure_report_probability
-        if probability == 1 or self.random.random() < probability:
-            process.report_failure(remote)
+        if process is not None and (probability == 1 or self.random.random() < probability):
+            process.report_failure(peer, is_refused)
 
     def _draw_latency(self) -> float:
         seconds = self._scenario.max_latency_seconds
@@ -117,7 +117,7 @@ class Network:
 
     def _connect_peer(self, process: Process, destination: int) -> None:
         if destination != process.index:
-            self.transports[process.index].connect_peer(destination, process.charge_cpu(0))
+            self.transports[process.index].connect_peer(destination)
 
     def _send_messages(self, process: Process, destination: int, messages: list[Message]) -> None:
         self.message_counts[process.index] += len(messages)
@@ -130,7 +130,7 @@ class Network:
         is_shared = len(encodings) == 1 and not self._scenario.is_encoded
         for data in encodings:
             content = messages if is_shared else decode_messages(data)
-            frame = Frame(content, data, process.charge_cpu(FRAME_SECONDS), process.cause)
+            frame = Frame(content, data, self.scheduler.now, process.cause)
             self.transports[process.index].send_frame(destination, frame)
 
     def _deliver_later(self, delay: float, source: int, destination: int, frame: Frame) -> None:
@@ -146,6 +146,4 @@ class Network:
         if source in process.peer.registry.removed:
             self.fail_connection(source, destination)
             return
-        for listener in self._hooks.on_frame:
-            listener(process, source, frame)
-        process.receive_frame(source, frame.messages)
+        process.receive_frame(source, frame.messages, frame)

@@ -1,29 +1,28 @@
-"""A simulated device: its disk, and the process that drives its `Peer` on a single core."""
+"""A simulated device: its disk, and the process that drives its `Peer`."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
-from typing import Any
+from typing import Any, TypeVar
 
 from tallynet.protocol.driver import PeerDriver
 from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.interface import WriteBatch
+from tallynet.protocol.interface import Effects, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.simulation import machine
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.scenario import Scenario
 from tallynet.simulation.scheduler import Clock, Scheduler
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
 
-# The CPU time of the runtime's work, which the simulation does not run. See journal/scale.md.
-WAKE_UP_SECONDS = 40e-6
-FRAME_SECONDS = 25e-6  # for the sender, and again for the receiver
-COMMIT_SECONDS = 400e-6
-
 _MAX_IMMEDIATE_TIMEOUT_COUNT = 200
+
+_Result = TypeVar("_Result")
 
 
 @dataclass
@@ -33,15 +32,14 @@ class Hooks:
     on_start: list[Callable[["Process"], object]] = field(default_factory=list)
     on_stop: list[Callable[["Process"], None]] = field(default_factory=list)
     on_send: list[Callable[["Process", int, list[Message]], None]] = field(default_factory=list)
-    on_frame: list[Callable[["Process", int, Frame], None]] = field(default_factory=list)
     on_receive: list[Callable[["Process", int, list[Message]], None]] = field(default_factory=list)
     on_connect: list[Callable[["Process", int], None]] = field(default_factory=list)
-    on_failure: list[Callable[["Process", int], None]] = field(default_factory=list)
     on_write: list[Callable[["Process", WriteBatch], None]] = field(default_factory=list)
     on_sync: list[Callable[["Process", WriteBatch], None]] = field(default_factory=list)
+    on_event: list[Callable[["Process", str, Any], None]] = field(default_factory=list)
     on_timer_start: list[Callable[["Process"], None]] = field(default_factory=list)
-    on_timeout: list[Callable[["Process"], None]] = field(default_factory=list)
     on_progress: list[Callable[["Process"], object]] = field(default_factory=list)
+    on_answer: list[Callable[["Process", int, str], None]] = field(default_factory=list)
     on_note: list[Callable[[str], None]] = field(default_factory=list)
 
     def add_note(self, text: str) -> None:
@@ -55,15 +53,20 @@ class Environment:
     scheduler: Scheduler
     random: Random
     hooks: Hooks
-    # The CPU clock for a peer's protocol code. With this default, that code takes no time.
-    read_cpu_time: Callable[[int], float] = lambda _: 0.0
+    # The CPU clock for a peer's protocol code. Without one, that code takes no time.
+    read_cpu_time: Callable[[int], float] | None = None
 
 
 class Node:
     def __init__(
-        self, environment: Environment, member: Member, contacts: Sequence[Member] = ()
+        self,
+        environment: Environment,
+        member: Member,
+        host: machine.Machine,
+        contacts: Sequence[Member] = (),
     ) -> None:
         self.environment = environment
+        self.host = host
         self.member = member
         self.index = member.index
         self.contacts = {contact.index: contact for contact in contacts}
@@ -93,6 +96,13 @@ class Node:
         self.storage = storage
         self.disk_loss_count += 1
 
+    def run_job(self, cpu_seconds: float, on_done: Callable[[], object]) -> None:
+        if cpu_seconds := cpu_seconds * self.host.cpu_scale * self.environment.scenario.cpu_scale:
+            self.cpu_seconds += cpu_seconds
+            self.host.run_job(cpu_seconds, on_done)
+        else:
+            on_done()
+
 
 class Process(PeerDriver):
     """Runs in steps. A step handles all waiting events, and its effects start when it ends.
@@ -114,14 +124,14 @@ class Process(PeerDriver):
         self._read_cpu_time = environment.read_cpu_time
         rate = 1 + random.uniform(-1, 1) * scenario.max_clock_drift
         self.clock = Clock(self._scheduler, random.choice([0, random.uniform(0, 1e6)]), rate)
-        self._read_cpu_time(self.index)
         arguments = node.member, node.storage, random.getrandbits(128), self.clock.read_time()
         super().__init__(
             Peer(scenario.genesis, *arguments, scenario.timing, contacts=list(node.contacts))
         )
-        self._events: list[tuple[Callable[..., object], tuple[Any, ...]]] = []
-        self._is_step_pending = False
-        self._idle_time = 0.0
+        self._events: list[tuple[str, Any, Callable[[], object]]] = []
+        self._is_busy = self._is_flush_requested = False
+        # What the next step pays for.
+        self._protocol_seconds, self._frame_count, self._handshake_count = 0.0, 0, 0
         self._batch: WriteBatch | None = None
         self._timer_number = 0
         self._immediate_timeout_count = 0
@@ -153,62 +163,77 @@ class Process(PeerDriver):
         member = self.peer.registry.members.get(peer) or self.node.contacts.get(peer)
         return member is not None and member.accepts_inbound
 
-    def charge_cpu(self, seconds: float) -> float:
-        """Return the time at which the core has done this work."""
-        now = self._scheduler.now
-        seconds *= self._scenario.cpu_scale
-        self.node.cpu_seconds += seconds
-        self._idle_time = (self._idle_time if self._idle_time > now else now) + seconds
-        return self._idle_time
+    def call_peer(self, method: Callable[..., _Result], *arguments: object) -> _Result:
+        """Call `method` with `arguments` and the peer's time. The next step pays for it."""
+        if self._read_cpu_time is None:
+            return method(*arguments, self.clock.read_time())
+        start_time = self._read_cpu_time(self.index)
+        result = method(*arguments, self.clock.read_time())
+        self._protocol_seconds += self._read_cpu_time(self.index) - start_time
+        return result
 
     # Events
 
-    def add_event(self, handler: Callable[..., object], *arguments: object) -> None:
-        """Call `handler` with `arguments` and the peer's time, in the next step."""
-        self._events.append((handler, arguments))
+    def add_event(self, name: str, method: Callable[..., object], *arguments: object) -> None:
+        """Pass `method` and `arguments` to `call_peer` in the next step."""
+        self._events.append((name, arguments, partial(self.call_peer, method, *arguments)))
+        self.request_flush()
+
+    def receive_frame(
+        self, sender: int, messages: list[Message], frame: Frame | None = None
+    ) -> None:
+        self._frame_count += 1
+        handle_frame = partial(self._handle_messages, sender, messages)
+        self._events.append(("frame", (sender, frame), handle_frame))
+        self._start_step()
+
+    def report_failure(self, remote: int, is_refused: bool = False) -> None:
+        handle_failure = partial(self.peer.handle_connection_failure, is_refused=is_refused)
+        self.add_event("connection failure", handle_failure, remote)
+
+    def report_handshake(self) -> None:
+        self._handshake_count += 1
         self.request_flush()
 
     def request_flush(self) -> None:
-        """Run a step as soon as the core is free."""
-        if self.is_active and not self._is_step_pending:
-            self._is_step_pending = True
-            if (delay := self._idle_time - self._scheduler.now) > 0:
-                self._scheduler.call_later(delay, self._run_step)
-            else:
-                self._run_step()
+        self._is_flush_requested = True
+        self._start_step()
 
-    def receive_frame(self, sender: int, messages: list[Message]) -> None:
-        self.add_event(self._handle_messages, sender, messages)
+    def _start_step(self) -> None:
+        if self._is_busy or not self.is_active or not (self._events or self._is_flush_requested):
+            return
+        self._is_busy = True
+        events, self._events = self._events, []
+        for name, arguments, handle_event in events:
+            for listener in self._hooks.on_event:
+                listener(self, name, arguments)
+            handle_event()
+        effects = None
+        if self._is_flush_requested or self.peer.has_effects(self._deadline):  # as in the runtime
+            self._is_flush_requested = False
+            effects = self.call_peer(lambda _: self.peer.collect_effects())
+            self._frame_count += len(dict(effects.messages))
+        counts = (self._frame_count, self._handshake_count)
+        seconds = machine.compute_step_seconds(self._protocol_seconds, *counts)
+        self._protocol_seconds, self._frame_count, self._handshake_count = 0.0, 0, 0
+        self.node.run_job(seconds, partial(self._finish_step, effects))
 
-    def report_failure(self, remote: int) -> None:
-        for listener in self._hooks.on_failure:
-            listener(self, remote)
-        self.add_event(self.peer.handle_connection_failure, remote)
+    def _finish_step(self, effects: Effects | None) -> None:
+        if effects is not None and self.is_running:
+            self._apply_effects(effects)
+        self._is_busy = False
+        self._start_step()
 
-    def _handle_messages(self, sender: int, messages: list[Message], now: float) -> None:
-        self.charge_cpu(FRAME_SECONDS)
+    def _handle_messages(self, sender: int, messages: list[Message]) -> None:
         for listener in self._hooks.on_receive:
             listener(self, sender, messages)
         try:
             for message in messages:
-                self.peer.handle_message(sender, message, now)
+                self.call_peer(self.peer.handle_message, sender, message)
         except RemoteProtocolError:
             if not self.node.is_diverged:
                 raise
-            self.peer.handle_connection_failure(sender, now)  # the runtime closes the connection
-
-    def _run_step(self) -> None:
-        if self.is_active:
-            events, self._events = self._events, []
-            now, start_time = self.clock.read_time(), self._read_cpu_time(self.index)
-            for handler, arguments in events:
-                handler(*arguments, now)
-            effects = self.peer.collect_effects()
-            self.charge_cpu(self._read_cpu_time(self.index) - start_time + WAKE_UP_SECONDS)
-            self._apply_effects(effects)
-        self._is_step_pending = False
-        if self._events:
-            self.request_flush()
+            self.report_failure(sender)  # the runtime closes the connection
 
     # Effects
 
@@ -240,9 +265,7 @@ class Process(PeerDriver):
 
     def _handle_timer(self, timer_number: int) -> None:
         if timer_number == self._timer_number and self.is_running and self._check_timer():
-            for listener in self._hooks.on_timeout:
-                listener(self)
-            self.add_event(self.peer.handle_timeout)
+            self.add_event("timer", self.peer.handle_timeout)
 
     def _start_write(self, batch: WriteBatch) -> None:
         if self._batch is not None:
@@ -252,8 +275,8 @@ class Process(PeerDriver):
             listener(self, batch)
         scenario = self._scenario
         delay = self._random.uniform(scenario.min_sync_seconds, scenario.max_sync_seconds)
-        delay += self.charge_cpu(COMMIT_SECONDS) - self._scheduler.now
-        self._scheduler.call_later(delay, self._finish_write)
+        start_sync = partial(self._scheduler.call_later, delay, self._finish_write)
+        self.node.run_job(machine.COMMIT_SECONDS, start_sync)
 
     def _finish_write(self) -> None:
         if not self.is_running:
@@ -262,7 +285,7 @@ class Process(PeerDriver):
             self._scheduler.call_later(0.5, self._finish_write)
         else:
             self._store_batch()
-            self.add_event(self.peer.handle_write_done)
+            self.add_event("fsync", self.peer.handle_write_done)
 
     def _store_batch(self) -> None:
         batch, self._batch = self._batch, None

@@ -4,6 +4,8 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+import numpy as np
+
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, RoundRecord, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import Admissions, VoteId, get_vote_id
@@ -17,13 +19,13 @@ from tallynet.simulation.node import Process
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
+from tallynet.tally.vector import Vector
 
 
 @dataclass
 class _Submission:
     """One vector of one peer in one round, which was answered as pending or acknowledged."""
 
-    vector: list[int]
     start_count: int  # of the last process that gave such an answer
     acknowledged_attempts: set[int] = field(default_factory=set)
     is_refused: bool = False  # whether its last answer was `already_voted`
@@ -34,8 +36,7 @@ class FinalRound:
     decision: Decision
     counted: Admissions
     rows: list[reference.Row]
-    labels: list[int]
-    count_exponents: list[int] | None
+    labels: Labels
     record: RoundRecord | None = None  # the first that was served
 
 
@@ -52,6 +53,7 @@ class PromiseChecker:
         self._submissions: defaultdict[int, dict[tuple[int, VoteId], _Submission]] = defaultdict(
             dict
         )
+        self._vectors: dict[tuple[int, VoteId], Vector] = {}  # of the open round
         chain.on_decision.append(self._check_decision)
 
     def check_vote_result(
@@ -62,8 +64,10 @@ class PromiseChecker:
             if round_number > process.peer.last_final_round + 1:
                 raise ViolationError("order", f"peer {key[0]} takes a vote of round {round_number}")
             submission = self._submissions[round_number].setdefault(
-                key, _Submission(vote.vector.tolist(), process.start_count)
+                key, _Submission(process.start_count)
             )
+            if round_number not in self.rounds:
+                self._vectors[key] = vote.vector
             submission.start_count, submission.is_refused = process.start_count, False
             if result.state is VoteState.ACKNOWLEDGED:
                 submission.acknowledged_attempts.add(result.attempt)
@@ -88,16 +92,17 @@ class PromiseChecker:
             raise ViolationError("agreement", f"{record} differs from {final_round.record}")
 
     def check_labels(self, process: Process, round_number: int, labels: Labels) -> None:
-        final_round, exponents = self.rounds[round_number], labels.count_exponents
-        actual = (labels.vector.tolist(), None if exponents is None else exponents.tolist())
-        if actual != (expected := (final_round.labels, final_round.count_exponents)):
+        expected = self.rounds[round_number].labels
+        is_equal = labels.compute_exponents_digest() == expected.compute_exponents_digest()
+        if not (is_equal and np.array_equal(labels.vector, expected.vector)):
             detail = f"peer {process.index}, round {round_number}: {labels}; expected {expected}"
             raise ViolationError("agreement", detail)
 
     def check_tally(self, process: Process, round_number: int, probes: range, tally: Tally) -> None:
-        entries = list(zip(tally.classes.tolist(), tally.counts.tolist(), strict=True))
-        rows = [entries[start:stop] for start, stop in pairwise(tally.row_offsets.tolist())]
-        if rows != (expected := self.rounds[round_number].rows[probes.start : probes.stop]):
+        entries = np.array([tally.classes, tally.counts])
+        rows = [entries[:, start:stop] for start, stop in pairwise(tally.row_offsets.tolist())]
+        expected = self.rounds[round_number].rows[probes.start : probes.stop]
+        if len(rows) != len(expected) or not all(map(np.array_equal, rows, expected)):
             detail = f"peer {process.index}, round {round_number}: {rows}; expected {expected}"
             raise ViolationError("exact_tally", detail)
 
@@ -160,15 +165,13 @@ class PromiseChecker:
             raise ViolationError("acknowledgement", detail)
         if refused := sorted(vote for vote in counted.items() if submissions[vote].is_refused):
             raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
-        vectors = [submissions[vote].vector for vote in counted.items()]
-        rows = reference.count_rows(vectors, self._settings.probe_count)
+        rows = reference.count_rows([self._vectors[vote] for vote in counted.items()])
+        self._vectors.clear()
         minimum_votes = self._settings.minimum_label_votes
-        rule = (self._settings.averaged_probe_count, minimum_votes)
-        labels = reference.compute_labels(rows, *rule)
-        exponents = reference.compute_count_exponents(rows, *rule) if minimum_votes > 1 else None
-        if reference.hash_integers(labels) != final.labels_digest:
-            raise ViolationError("exact_tally", f"the labels are not {labels} in {decision}")
-        self.rounds[round_number] = FinalRound(decision, counted, rows, labels, exponents)
+        labels = reference.compute_labels(rows, self._settings.averaged_probe_count, minimum_votes)
+        if reference.hash_integers(labels.vector) != final.labels_digest:
+            raise ViolationError("exact_tally", f"wrong labels in {decision}; expected {labels}")
+        self.rounds[round_number] = FinalRound(decision, counted, rows, labels)
         for peer, vote_id in submissions:
             self._check_acknowledged_vote(round_number, peer, vote_id)
 
@@ -186,7 +189,7 @@ class PromiseChecker:
             (record.round, record.attempt) != (decision.round_number, decision.attempt)
             or [aborted.attempt for aborted in record.aborted_attempts] != aborted_attempts
             or record.participants != sorted(final_round.counted)
-            or record.labels_digest != reference.hash_integers(final_round.labels).hex()
+            or record.labels_digest != reference.hash_integers(final_round.labels.vector).hex()
             or record.registered_count
             != len(self._chain.get_epoch(decision.height).registry.members)
         ):

@@ -1,60 +1,59 @@
 """A naive tally that shares no code with the production one."""
 
 import hashlib
-import struct
-from collections import Counter
 from collections.abc import Sequence
 from fractions import Fraction
 from itertools import pairwise
 
-Row = list[tuple[int, int]]  # (class, count), by ascending class
+import numpy as np
+from numpy.typing import ArrayLike
+
+from tallynet.tally.labels import Labels
+from tallynet.tally.vector import Vector
+
+Row = Vector  # of shape (2, entry count): the classes in ascending order, and their counts
+_CHUNK_PROBE_COUNT = 1_000  # bounds the memory for a large fleet
 
 
-def count_rows(vectors: Sequence[list[int]], probe_count: int) -> list[Row]:
+def count_rows(vectors: Sequence[Vector]) -> list[Row]:
     return [
-        sorted(Counter(vector[probe] for vector in vectors if vector[probe] != -1).items())
-        for probe in range(probe_count)
+        np.array(np.unique(classes[classes != -1], return_counts=True), np.int32)
+        for start in range(0, len(vectors[0]), _CHUNK_PROBE_COUNT)
+        for classes in np.array(
+            [vector[start : start + _CHUNK_PROBE_COUNT] for vector in vectors]
+        ).T
     ]
 
 
-def compute_labels(
-    rows: list[Row], averaged_probe_count: int = 0, minimum_votes: int = 1
-) -> list[int]:
+def compute_labels(rows: list[Row], averaged_probe_count: int, minimum_votes: int) -> Labels:
     boundary = len(rows) - averaged_probe_count
-    labels = [*map(_compute_plurality, rows[:boundary]), *map(_compute_mean, rows[boundary:])]
-    exponents = compute_count_exponents(rows, averaged_probe_count, minimum_votes)
-    return [
-        -1 if exponent < 0 else label for label, exponent in zip(labels, exponents, strict=True)
-    ]
+    results = [*map(_compute_plurality, rows[:boundary]), *map(_compute_mean, rows[boundary:])]
+    labels = [label if count >= minimum_votes else -1 for label, count in results]
+    exponents = [(count // minimum_votes).bit_length() - 1 for _, count in results]
+    return Labels(np.array(labels), np.array(exponents, np.int8) if minimum_votes > 1 else None)
 
 
-def compute_count_exponents(
-    rows: list[Row], averaged_probe_count: int, minimum_votes: int
-) -> list[int]:
-    counts, boundary = [[0, *dict(row).values()] for row in rows], len(rows) - averaged_probe_count
-    vote_counts = [*map(max, counts[:boundary]), *map(sum, counts[boundary:])]
-    return [(vote_count // minimum_votes).bit_length() - 1 for vote_count in vote_counts]
+def _compute_plurality(row: Row) -> tuple[int, int]:
+    """Return the label and the number of votes for it. `argmax` takes the first of a tie."""
+    label, count = row[:, row[1].argmax()].tolist() if row.size else (-1, 0)
+    return label, count
 
 
-def _compute_plurality(row: Row) -> int:
-    return min(row, key=lambda entry: (-entry[1], entry[0]), default=(-1, 0))[0]
+def _compute_mean(row: Row) -> tuple[int, int]:
+    values = np.repeat(*row).tolist()
+    return round(Fraction(sum(values), len(values))) if values else -1, len(values)
 
 
-def _compute_mean(row: Row) -> int:
-    values = [value for value, count in row for _ in range(count)]
-    return round(Fraction(sum(values), len(values))) if values else -1
-
-
-def hash_integers(values: Sequence[int]) -> bytes:
-    return hashlib.sha256(struct.pack(f"<{len(values)}i", *values)).digest()
+def hash_integers(values: ArrayLike) -> bytes:
+    return hashlib.sha256(np.asarray(values, "<i4").tobytes()).digest()
 
 
 def compute_tally_digest(rows: list[Row], part_starts: list[int], radix: int) -> bytes:
     digests = []
     for start, stop in pairwise([*part_starts, len(rows)]):
-        part = rows[start:stop]
-        columns = [entry[column] for column in (0, 1) for row in part for entry in row]
-        digests.append(hash_integers([start, len(part), *map(len, part), *columns]))
+        header = [start, stop - start, *(row.shape[1] for row in rows[start:stop])]
+        entries = np.hstack([np.empty((2, 0), np.int32), *rows[start:stop]])
+        digests.append(hash_integers(np.append(header, entries)))
     while True:
         groups = [digests[start : start + radix] for start in range(0, len(digests), radix)]
         digests = [hashlib.sha256(b"".join(group)).digest() for group in groups]

@@ -12,6 +12,7 @@ from msgspec import structs
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK, LinkClass
+from tallynet.simulation.machine import MachineClass
 
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
@@ -110,6 +111,8 @@ class Scenario:
     min_sync_seconds: float = 0.0
     max_sync_seconds: float = 0.01
     cpu_scale: float = 0.0  # multiplies every CPU time; events queue while a process is busy
+    # Peer i runs on machine i modulo their number. Without any, each peer has a core of its own.
+    machines: tuple[MachineClass, ...] = ()
     max_clock_drift: float = 0.0
     is_encoded: bool = True  # whether messages pass through the wire format
     failure_report_probability: float = 1.0  # that an undeliverable frame is reported to its sender
@@ -156,7 +159,7 @@ def generate_scenario(seed: int) -> Scenario:
         packet_loss_rate=random.choice([0, 0, 0.005, 0.02]),
         max_latency_seconds=random.choice([0.001, 0.02, 0.1, 0.3]),
         max_sync_seconds=random.choice([0.001, 0.02, 0.2]),
-        cpu_scale=random.choice([0, 1, 30]),
+        cpu_scale=random.choice([0, 1, 6]),
         is_encoded=random.random() < 0.5,
         agreement_probability=random.choice([0, 0.7, 0.97]),
         round_count=random.randint(2, 6 if peer_count <= 30 else 3),

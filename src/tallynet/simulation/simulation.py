@@ -13,6 +13,7 @@ from tallynet.simulation.chain import Chain
 from tallynet.simulation.client import Client
 from tallynet.simulation.invariants import InvariantChecker
 from tallynet.simulation.ledger import Ledger
+from tallynet.simulation.machine import Machine, MachineClass
 from tallynet.simulation.network import Cut, Network
 from tallynet.simulation.node import Environment, Hooks, Node, Process
 from tallynet.simulation.promises import FinalRound, PromiseChecker
@@ -27,14 +28,19 @@ _CONDITION_INTERVAL_SECONDS = 0.25
 class Simulation:
     """No process runs at first. Any method that advances the time can raise `ViolationError`."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(
+        self, scenario: Scenario, read_cpu_time: Callable[[int], float] | None = None
+    ) -> None:
         self.scenario = scenario
         self.scheduler = Scheduler()
         self.random = Random(f"run {scenario.seed}")
         self.hooks = Hooks()
         self.nodes: dict[int, Node] = {}
         self.clients: dict[int, Client] = {}
-        self._environment = Environment(scenario, self.scheduler, self.random, self.hooks)
+        self._environment = Environment(
+            scenario, self.scheduler, self.random, self.hooks, read_cpu_time
+        )
+        self._machines = [Machine(self.scheduler, item) for item in scenario.machines]
         self._stopped_marks: Counter[Mark] = Counter()
         self.chain = Chain(self._environment)
         self.ledger = Ledger(self.hooks, self.chain)
@@ -64,7 +70,9 @@ class Simulation:
         if member.index not in self.chain.get_epoch(BOOTSTRAP_HEIGHT).registry.members:
             member = self.sign_change(member)
             contacts = [node.member for node in self.nodes.values() if node.member.signature]
-        node = self.nodes[member.index] = Node(self._environment, member, contacts)
+        machines = self._machines or [Machine(self.scheduler, MachineClass())]
+        host = machines[member.index % len(machines)]
+        node = self.nodes[member.index] = Node(self._environment, member, host, contacts)
         self.network.add_node(node)
         self.clients[member.index] = Client(node, self.chain, self.promises)
         return node
@@ -92,8 +100,14 @@ class Simulation:
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
         removals = [self.sign_change(Removal(peer)) for peer in peers]
-        process.peer.requests.submit_removals(removals, process.clock.read_time())
+        process.call_peer(process.peer.requests.submit_removals, removals)
         process.request_flush()
+
+    def reset_counters(self) -> None:
+        self.network.message_counts.clear()
+        for node in self.nodes.values():
+            node.cpu_seconds = 0.0
+            self.network.transports[node.index].reset_counters()
 
     def count_marks(self) -> Counter[Mark]:
         return sum((process.peer.marks for process in self.list_processes()), self._stopped_marks)

@@ -2,19 +2,14 @@
 
 import heapq
 from collections import defaultdict
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.path_monitor import RECENT_ACKNOWLEDGEMENT_SECONDS, STALLED_TIMEOUT_COUNT
-from tallynet.simulation.frames import (
-    HANDSHAKE,
-    RETRANSMISSION,
-    Frame,
-    Traffic,
-    TypeTraffic,
-    record_exchange,
-)
+from tallynet.simulation.frames import Frame
 from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
 from tallynet.simulation.node import Process
 
@@ -29,37 +24,33 @@ INITIAL_WINDOW_BYTES = 10 * SEGMENT_BYTES
 # its slow start.
 MIN_RETRANSMISSION_SECONDS = 0.2
 SYN_TIMEOUT_SECONDS = 1.0
-HANDSHAKE_SECONDS = 750e-6  # of CPU time, for each side
 # (IP bytes, packets) that each side sends in the TCP and Noise handshakes, which take 2 round trips
 INITIATOR_HANDSHAKE = (419, 5)
 RESPONDER_HANDSHAKE = (300, 4)
+HANDSHAKE, RETRANSMISSION = "(handshake)", "(retransmission)"  # listed like message types
+
+# By message type and one of `TRAFFIC_COLUMNS`. TCP acknowledgements count for the type that they
+# acknowledge.
+Traffic = defaultdict[tuple[str, str], float]
+TRAFFIC_COLUMNS = ("frames out", "frames in", "packets out", "KB out", "KB in")
 
 
+@dataclass(slots=True, eq=False)
 class _Socket:
     """One end of a connection. The other end learns of its closing only from a packet."""
 
-    __slots__ = (
-        "arrival_time",
-        "backlog",
-        "burst",
-        "has_lost_frames",
-        "is_open",
-        "keys",
-        "peer",
-        "remote",
-        "use_time",
-    )
-
-    def __init__(self, peer: "Transport") -> None:
-        self.peer = peer
-        self.remote: _Socket | None = None  # None during the handshake
-        self.is_open = True
-        self.has_lost_frames = False  # on the connection that this one replaces
-        # The frames that wait for the handshake, or for a retransmission to succeed.
-        self.backlog: list[Frame] | None = []
-        self.keys: tuple[int, ...] = ()  # of the large frames in transit
-        self.use_time = self.arrival_time = 0.0
-        self.burst = (0.0, 0, -1e9)  # slow start: (start time, payload bytes, last departure)
+    peer: "Transport"
+    remote: "_Socket | None" = None  # None during the handshake
+    is_open: bool = True
+    has_lost_frames: bool = False  # on the connection that this one replaces
+    # The frames that wait for the handshake, or for a retransmission to succeed.
+    backlog: list[Frame] | None = field(default_factory=list)
+    in_transit: FramesInTransit = field(default_factory=FramesInTransit)
+    written_bytes: int = 0
+    delivered_bytes: int = 0
+    use_time: float = 0.0
+    arrival_time: float = 0.0
+    burst: tuple[float, int, float] = (0, 0, -1e9)  # slow start: start, bytes, last departure
 
 
 class Transport:
@@ -67,9 +58,8 @@ class Transport:
         self.link = link
         self.process: Process | None = None
         self.is_silent = False  # if set, it sends and answers no packet until the next start
-        self.partitions = 0  # a bit for each one; peers with equal values reach each other
         self.peak_connection_count = 0
-        self.traffic: Traffic = defaultdict(TypeTraffic)
+        self.traffic: Traffic = defaultdict(float)
         self._network = network
         self._scheduler = network.scheduler
         self._index = index
@@ -82,11 +72,8 @@ class Transport:
 
     def reset_counters(self) -> None:
         self.link.reset_counters()
-        self.traffic = defaultdict(TypeTraffic)
+        self.traffic = defaultdict(float)
         self.peak_connection_count = len(self._sockets)
-
-    def list_connected_peers(self) -> list[int]:
-        return list(self._sockets)
 
     def start(self, process: Process) -> None:
         self.process, self.is_silent = process, False
@@ -97,38 +84,42 @@ class Transport:
             socket.is_open = False
             self._send_reset(socket)
 
-    def connect_peer(self, peer: int, time: float) -> _Socket | None:
-        """Start a handshake at `time` if one is needed. Return None if `peer` cannot be dialled."""
+    def suspend(self, is_silent: bool) -> None:
+        """Like `stop`, but the process is paused, and later finds that its connections failed."""
+        for peer in self._sockets:
+            self._network.report_failure(self.process, peer)
+        self.is_silent = is_silent
+        self.stop()
+
+    def connect_peer(self, peer: int) -> _Socket | None:
+        """Start a handshake if one is needed. Return None if `peer` cannot be dialled."""
         socket = self._sockets.get(peer)
         if socket is None and self.process is not None and self.process.can_dial(peer):
             socket = self._sockets[peer] = _Socket(self._network.transports[peer])
-            self._send_syn(socket, time, time + LIMITS.connect_timeout_seconds)
+            self._send_syn(socket, self._scheduler.now + LIMITS.connect_timeout_seconds)
         return socket
 
     def send_frame(self, peer: int, frame: Frame) -> None:
-        socket = self._sockets.get(peer) or self.connect_peer(peer, frame.send_time)
-        if socket is None:
-            self._scheduler.call_later(0, self._report_failure, self.process, peer)
-            return
-        if frame.key is not None:
-            if frame.key in socket.keys:
-                return
-            socket.keys += (frame.key,)
-        if socket.backlog is None:
-            self._transmit_frame(socket, frame, frame.send_time)
-        else:
-            socket.backlog.append(frame)
+        if (socket := self.connect_peer(peer)) is None:
+            self._scheduler.call_later(0, self._network.report_failure, self.process, peer)
+        elif not socket.in_transit.contains_frame(frame.data, lambda: socket.delivered_bytes):
+            socket.written_bytes += len(frame.data)
+            socket.in_transit.add_frame(frame.data, socket.written_bytes)
+            if socket.backlog is None:
+                self._transmit_frame(socket, frame)
+            else:
+                socket.backlog.append(frame)
 
     def reset_connection(self, peer: int) -> None:
         """Report a failure to this peer's process, and reset the connection if there is one."""
         if (socket := self._sockets.get(peer)) is None:
-            self._report_failure(self.process, peer)
+            self._network.report_failure(self.process, peer)
         else:
             self._send_reset(socket)
             self._fail_socket(socket)
 
     def _can_reach(self, remote: "Transport") -> bool:
-        if self.partitions != remote.partitions or self.is_silent or remote.is_silent:
+        if self.is_silent or remote.is_silent:
             return False
         return not (self._network.cuts and self._network.is_cut(self._index, remote._index))
 
@@ -144,35 +135,32 @@ class Transport:
 
     # Handshakes
 
-    def _send_syn(self, socket: _Socket, time: float, deadline: float) -> None:
+    def _send_syn(self, socket: _Socket, deadline: float) -> None:
         remote, now = socket.peer, self._scheduler.now
         round_trip = self._compute_round_trip(socket)
-        is_lost = not self._can_connect(remote) or self._is_any_lost(2)
-        if is_lost or remote.process is None:
-            self._charge_lost_packet(time, HEADER_BYTES, HANDSHAKE)
-            if is_lost:
-                delay = min(time + SYN_TIMEOUT_SECONDS, deadline) - now
-                self._scheduler.call_later(delay, self._repeat_syn, socket, deadline)
-            else:
-                self._scheduler.call_later(time + round_trip - now, self._fail_socket, socket)
-            return
-        # Both directions are charged now, so the handshake waits once for the longest queue.
-        end_time = 2 * round_trip + max(
-            self.link.send_packets(time, *INITIATOR_HANDSHAKE),
-            remote.link.send_packets(now, *RESPONDER_HANDSHAKE),
-            self.link.receive_packets(now, RESPONDER_HANDSHAKE[0]),
-            remote.link.receive_packets(now, INITIATOR_HANDSHAKE[0]),
-        )
-        if self._is_any_lost(3):  # the Noise messages
-            end_time += round_trip + MIN_RETRANSMISSION_SECONDS
-        exchange = ([(HANDSHAKE, 1.0)], INITIATOR_HANDSHAKE, RESPONDER_HANDSHAKE, end_time)
-        record_exchange(self.traffic, remote.traffic, *exchange)
-        self._scheduler.call_later(end_time - now, self._finish_handshake, socket, deadline)
+        if not self._can_connect(remote) or self._is_any_lost(2):
+            self._send_lost_packet(HANDSHAKE, HEADER_BYTES)
+            delay = min(SYN_TIMEOUT_SECONDS, deadline - now)
+            self._scheduler.call_later(delay, self._repeat_syn, socket, deadline)
+        elif remote.process is None:
+            self._send_lost_packet(HANDSHAKE, HEADER_BYTES)
+            self._scheduler.call_later(round_trip, self._fail_socket, socket, True)
+        else:  # Both directions are charged now, so the handshake waits once for the longest queue.
+            end_time = 2 * round_trip + max(
+                self.link.send_packets(now, *INITIATOR_HANDSHAKE),
+                remote.link.send_packets(now, *RESPONDER_HANDSHAKE),
+                self.link.receive_packets(now, RESPONDER_HANDSHAKE[0]),
+                remote.link.receive_packets(now, INITIATOR_HANDSHAKE[0]),
+            )
+            if self._is_any_lost(3):  # the Noise messages
+                end_time += round_trip + MIN_RETRANSMISSION_SECONDS
+            self._count_traffic(remote, {HANDSHAKE: 1}, INITIATOR_HANDSHAKE, RESPONDER_HANDSHAKE)
+            self._scheduler.call_later(end_time - now, self._finish_handshake, socket, deadline)
 
     def _repeat_syn(self, socket: _Socket, deadline: float) -> None:
         if socket.is_open and socket.remote is None:
             if self._scheduler.now < deadline - 1e-6:
-                self._send_syn(socket, self._scheduler.now, deadline)
+                self._send_syn(socket, deadline)
             else:
                 self._fail_socket(socket)
 
@@ -200,41 +188,44 @@ class Transport:
     def _establish_connection(self, socket: _Socket) -> None:
         socket.use_time = self._scheduler.now
         self.peak_connection_count = max(self.peak_connection_count, len(self._sockets))
-        assert self.process is not None
-        self.process.charge_cpu(HANDSHAKE_SECONDS)
         self._send_backlog(socket)
         self._schedule_eviction()
+        if len(self._sockets) > LIMITS.peak_link_count:
+            self._close_connections(LIMITS.peak_link_count, self._scheduler.now)
+        self._scheduler.call_later(0, self._report_handshake, self.process, socket)
+
+    def _report_handshake(self, process: Process | None, socket: _Socket) -> None:
+        assert process is not None
+        process.report_handshake()
         if socket.has_lost_frames:
-            self._scheduler.call_later(
-                0, self.process.add_event, self.process.peer.handle_reconnection, socket.peer._index
-            )
+            process.add_event("reconnection", process.peer.handle_reconnection, socket.peer._index)
 
     # Frames
 
     def _send_backlog(self, socket: _Socket) -> None:
         frames, socket.backlog = socket.backlog or [], None
         for frame in sorted(frames, key=lambda frame: frame.send_time):
-            self._transmit_frame(socket, frame, self._scheduler.now)
+            self._transmit_frame(socket, frame)
 
-    def _transmit_frame(self, socket: _Socket, frame: Frame, time: float) -> None:
-        link, remote, frame_bytes = self.link, socket.peer, frame.byte_count
-        socket.use_time = time
+    def _transmit_frame(self, socket: _Socket, frame: Frame) -> None:
+        link, remote, frame_bytes = self.link, socket.peer, len(frame.data)
+        socket.use_time = now = self._scheduler.now
         payload_bytes = frame_bytes + RECORD_OVERHEAD_BYTES * (1 + frame_bytes // MAX_CHUNK_BYTES)
         packet_count = -(-payload_bytes // SEGMENT_BYTES)
         byte_count = payload_bytes + packet_count * HEADER_BYTES
-        departure_time = link.send_packets(time, byte_count, packet_count)
+        departure_time = link.send_packets(now, byte_count, packet_count)
         delay = link.delay + remote.link.delay
         if packet_count > 1:
             departure_time = self._apply_slow_start(socket, payload_bytes, departure_time)
         if self._is_any_lost(packet_count):
             # Later packets reveal a loss within a round trip; the last one needs the timeout.
-            self._charge_lost_packet(time, byte_count // packet_count, RETRANSMISSION)
+            self._send_lost_packet(RETRANSMISSION, byte_count // packet_count)
             is_last = self._network.random.random() * packet_count < 1
             departure_time += 2 * delay + is_last * MIN_RETRANSMISSION_SECONDS
         socket.arrival_time = self._network.compute_arrival_time(
             frame, departure_time + delay, socket.arrival_time
         )
-        delay = socket.arrival_time - self._scheduler.now
+        delay = socket.arrival_time - now
         for offset in range(MAX_CHUNK_BYTES, frame_bytes, MAX_CHUNK_BYTES):
             self._scheduler.call_later(delay * offset / frame_bytes, self._report_record, socket)
         self._scheduler.call_later(
@@ -257,7 +248,7 @@ class Transport:
     def _report_record(self, socket: _Socket) -> None:
         process = socket.peer.process
         if process and socket.remote and socket.remote.is_open and self._can_reach(socket.peer):
-            process.add_event(process.peer.handle_activity, self._index)
+            process.add_event("activity", process.peer.handle_activity, self._index)
 
     def _receive_packets(
         self, socket: _Socket, frame: Frame, byte_count: int, packet_count: int
@@ -284,23 +275,37 @@ class Transport:
             self.link.receive_packets(now, acknowledgements[0])
             if self._network.is_counting_types:
                 shares, packets = frame.compute_type_shares(), (byte_count, packet_count)
-                record_exchange(
-                    self.traffic, remote.traffic, shares, packets, acknowledgements, delivery_time
-                )
+                self._count_traffic(remote, shares, packets, acknowledgements)
+                self._network.delivery_times.update(dict.fromkeys(shares, delivery_time))
             self._scheduler.call_later(delivery_time - now, self._deliver_frame, socket, frame)
 
     def _deliver_frame(self, socket: _Socket, frame: Frame) -> None:
-        if frame.key is not None:
-            socket.keys = tuple(key for key in socket.keys if key != frame.key)
+        socket.delivered_bytes += len(frame.data)
         if socket.remote is not None and socket.remote.is_open:
             self._network.deliver_frame(self._index, socket.peer._index, frame)
 
+    def _count_traffic(
+        self,
+        remote: "Transport",
+        type_shares: dict[str, float],
+        request: tuple[int, int],
+        response: tuple[int, int],
+    ) -> None:
+        """`request` and `response` are the (bytes, packets) from this peer and from `remote`."""
+        for name, share in type_shares.items():
+            self.traffic[name, "frames out"] += share
+            remote.traffic[name, "frames in"] += share
+            for source, destination, packets in ((self, remote, request), (remote, self, response)):
+                source.traffic[name, "packets out"] += share * packets[1]
+                source.traffic[name, "KB out"] += share * packets[0] / 1000
+                destination.traffic[name, "KB in"] += share * packets[0] / 1000
+
     # Failures
 
-    def _charge_lost_packet(self, time: float, byte_count: int, type_name: str) -> None:
-        self.link.send_packets(time, byte_count, 1)
-        self.traffic[type_name].sent_bytes += byte_count
-        self.traffic[type_name].sent_packets += 1
+    def _send_lost_packet(self, type_name: str, byte_count: int) -> None:
+        self.link.send_packets(self._scheduler.now, byte_count)
+        self.traffic[type_name, "KB out"] += byte_count / 1000
+        self.traffic[type_name, "packets out"] += 1
 
     def _schedule_retransmission(self, socket: _Socket, count: int, deadline: float) -> None:
         delay = (self._compute_round_trip(socket) + MIN_RETRANSMISSION_SECONDS) * 2**count
@@ -315,8 +320,8 @@ class Transport:
             self._fail_socket(socket)
         elif not self._can_reach(socket.peer):
             assert socket.backlog
-            packet_bytes = min(socket.backlog[0].byte_count + HEADER_BYTES, MAX_PACKET_BYTES)
-            self._charge_lost_packet(now, packet_bytes, RETRANSMISSION)
+            packet_bytes = min(len(socket.backlog[0].data) + HEADER_BYTES, MAX_PACKET_BYTES)
+            self._send_lost_packet(RETRANSMISSION, packet_bytes)
             self._schedule_retransmission(socket, count, deadline)
         elif count > STALLED_TIMEOUT_COUNT and not self._accepts_inbound:
             self._replace_silent_connections()
@@ -329,17 +334,13 @@ class Transport:
             is_idle = now > socket.use_time + RECENT_ACKNOWLEDGEMENT_SECONDS
             if socket.remote is not None and (is_idle or socket.backlog):
                 deadline = now + LIMITS.connect_timeout_seconds
-                self._send_syn(self._replace_socket(socket.peer), now, deadline)
+                self._send_syn(self._replace_socket(socket.peer), deadline)
 
-    def _fail_socket(self, socket: _Socket) -> None:
+    def _fail_socket(self, socket: _Socket, is_refused: bool = False) -> None:
         if socket.is_open:
             socket.is_open = False
             del self._sockets[socket.peer._index]
-            self._report_failure(self.process, socket.peer._index)
-
-    def _report_failure(self, process: Process | None, peer: int) -> None:
-        if process is not None:
-            self._network.report_failure(process, peer)
+            self._network.report_failure(self.process, socket.peer._index, is_refused)
 
     def _send_reset(self, socket: _Socket) -> None:
         """The reset follows the frames that are in transit."""
@@ -359,9 +360,13 @@ class Transport:
             self._scheduler.call_later(LIMITS.minimum_idle_seconds, self._evict_connections)
 
     def _evict_connections(self) -> None:
-        """Close the longest idle connections above the limit. Closing costs no time or bytes."""
         self._is_eviction_scheduled = False
         idle_time = self._scheduler.now - LIMITS.minimum_idle_seconds
+        self._close_connections(self._max_link_count, idle_time)
+        self._schedule_eviction()
+
+    def _close_connections(self, max_count: int, idle_time: float) -> None:
+        """Close the longest idle ones, if unused since `idle_time`. It costs no time or bytes."""
         candidates = [
             (socket.use_time, peer, socket, other)
             for peer, socket in self._sockets.items()
@@ -370,11 +375,10 @@ class Transport:
             and socket.peer._accepts_inbound
             and not (socket.backlog or other.backlog)
         ]
-        excess_count = len(self._sockets) - self._max_link_count
+        excess_count = len(self._sockets) - max_count
         for _, peer, socket, other in heapq.nsmallest(excess_count, candidates):
             socket.is_open = False
             del self._sockets[peer]
             if other.is_open and self._can_reach(socket.peer):
                 other.is_open = False
                 del socket.peer._sockets[self._index]
-        self._schedule_eviction()

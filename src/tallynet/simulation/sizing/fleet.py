@@ -1,53 +1,43 @@
-"""Starts a simulated fleet and runs its rounds."""
+"""Runs the rounds of a fleet in a `Simulation`, whose checks all apply."""
 
 import gc
-from collections.abc import Callable
-from dataclasses import replace
+from collections.abc import Callable, Collection
+from math import inf
 from random import Random
 
-from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.interface import Table, WriteBatch
-from tallynet.protocol.roles.voter.voter import Vote
-from tallynet.simulation.network import Network
-from tallynet.simulation.node import Environment, Hooks, Node, Process
-from tallynet.simulation.scenario import Scenario
+from tallynet.simulation.client import LABELS
+from tallynet.simulation.node import Process
+from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.sizing import schedule
-from tallynet.simulation.sizing.checks import check_round
-from tallynet.simulation.sizing.client import Client, ClientRound
-from tallynet.simulation.sizing.cpu import CpuMeter
-from tallynet.simulation.sizing.injector import Injector
-from tallynet.simulation.sizing.milestones import Milestones
 from tallynet.simulation.sizing.model import FleetModel, VoteGenerator
-from tallynet.simulation.sizing.report import Observation, RoundReport, build_report
-from tallynet.simulation.sizing.scheduler import BucketScheduler
-from tallynet.simulation.sizing.sharing import share_results
-from tallynet.simulation.sizing.trace import Tracer
-from tallynet.simulation.violation import ViolationError
-from tallynet.tally.vector import compute_vector_digest
+from tallynet.simulation.sizing.outages import Outages
+from tallynet.simulation.sizing.report import Milestones, RoundReport, build_report
+from tallynet.simulation.sizing.sharing import CpuMeter, share_results
+from tallynet.simulation.trace import Event, Tracer
 
-# The time between two rounds. Its traffic prepares the next round, and counts for the earlier one.
-IDLE_SECONDS = 5.0
 TIMEOUT_SECONDS = 600.0
-_CONDITION_INTERVAL_SECONDS = 0.1
 
 
 def simulate_fleet(
     model: FleetModel,
     generate_vote: VoteGenerator,
     on_report: Callable[[RoundReport], None],
-    tracer: Tracer | None = None,
+    write_trace_line: Callable[[str], object] | None = None,
 ) -> None:
-    """Call `on_report` after each round. Raise `ViolationError` if a round is wrong or stalls."""
-    meter, was_collecting = CpuMeter(), gc.isenabled()
+    """Call `on_report` after each round. Raise `ViolationError` if a round is wrong or stalls.
+
+    Only with `write_trace_line` does a report have a critical path.
+    """
+    meter = CpuMeter()
     gc.disable()  # a collection traverses all peers, and would be charged to the one that runs
     try:
         with share_results(meter):
-            fleet = _Fleet(model, meter, generate_vote, tracer)
+            fleet = _Fleet(model, meter, generate_vote, write_trace_line)
             for round_number in range(1, model.round_count + 1):
                 on_report(fleet.run_round(round_number))
     finally:
-        if was_collecting:
-            gc.enable()
+        gc.enable()
 
 
 class _Fleet:
@@ -56,138 +46,135 @@ class _Fleet:
         model: FleetModel,
         meter: CpuMeter,
         generate_vote: VoteGenerator,
-        tracer: Tracer | None,
+        write_trace_line: Callable[[str], object] | None,
     ) -> None:
         self._model = model
+        self._meter = meter
         self._generate_vote = generate_vote
         # The schedule has its own generator, so that it is the same for any protocol.
-        self._random = random = Random(model.seed)
-        self._scheduler = BucketScheduler()
-        links = schedule.assign_links(model, random)
-        members = schedule.build_members(model, links, random)
-        scenario = Scenario(
-            seed=model.seed,
-            genesis=Genesis(model.settings, b"", members),
-            links=tuple(links),
-            packet_loss_rate=model.packet_loss_percent / 100,
-            max_latency_seconds=0,
-            min_sync_seconds=model.sync_seconds,
-            max_sync_seconds=model.sync_seconds,
-            cpu_scale=model.cpu_scale,
-            is_encoded=False,
+        self._random = Random(model.seed)
+        scenario = schedule.build_scenario(model, self._random)
+        simulation = self._simulation = Simulation(
+            scenario, meter.read_time if model.cpu_scale else None
         )
-        hooks, self._meter, self._tracer = Hooks(), meter, tracer
-        run_seed = random.getrandbits(128 * model.peer_count)
-        environment = Environment(scenario, self._scheduler, Random(run_seed), hooks)
-        if model.cpu_scale:
-            environment = replace(environment, read_cpu_time=meter.read_peer_time)
-        self._network = Network(environment, is_counting_types=True)
-        self._nodes = [Node(environment, member) for member in members]
-        self._applications = [Client(node, tracer, self._count_answer) for node in self._nodes]
-        self._milestones = Milestones(self._scheduler, hooks)
+        self._scheduler, hooks = simulation.scheduler, simulation.hooks
+        self._outages, self._milestones = Outages(simulation), Milestones(simulation)
+        self._sleeping_peers: set[int] = set()
         self._shared_rows: dict[bytes, bytes] = {}
-        hooks.on_write.append(self._share_rows)
-        hooks.on_progress.append(lambda process: self._applications[process.index].request_poll())
-        if tracer is not None:
-            tracer.attach_hooks(hooks)
-        for node in self._nodes:
-            self._network.add_node(node)
-            self._scheduler.call_later(0, node.start_process)
-        self._injector = Injector(self._network, self._nodes)
-        self._offline_peers: dict[
-            int, list[int]
-        ] = {}  # each with the peers that it had connections to
-        self._clients: dict[int, ClientRound] = {}
+        # Of the current round.
+        self._round_number, self._start_time = 0, 0.0
+        self._submit_times: dict[int, float] = {}
         self._unanswered: set[int] = set()
-        self._acknowledged_count = 0
-        self._wait_for_processes(lambda process: process.peer.is_ready, "the start-up")
-        self._scheduler.advance_time(IDLE_SECONDS)
+        self._tracer = None
+        if write_trace_line is not None:
+            self._tracer = Tracer(simulation, lambda e: write_trace_line(self._format_event(e)))
+        simulation.network.is_counting_types = True
+        hooks.on_write.append(self._share_rows)
+        hooks.on_answer.append(self._count_answer)
+        hooks.on_start.append(lambda process: self._repeat_requests(process.index))
+        simulation.start_peers(simulation.nodes)
+        self._wait_for_peers(simulation.nodes, simulation.is_caught_up, "the start-up")
+        self._scheduler.advance_time(self._model.idle_seconds)
 
     def run_round(self, round_number: int) -> RoundReport:
-        model, injector, scheduler = self._model, self._injector, self._scheduler
-        self._release_memory()
-        for node in self._nodes:
-            node.cpu_seconds = 0.0
-            self._network.transports[node.index].reset_counters()
-        scheduler.advance_time(dict(model.round_delays).get(round_number, 0.0))
-        self._apply_churn(round_number)
-        start_time = scheduler.now
+        simulation, outages = self._simulation, self._outages
+        self._shared_rows.clear()
+        self._meter.clear_round_caches()
+        gc.collect()
+        simulation.reset_counters()
+        self._scheduler.advance_time(dict(self._model.round_delays).get(round_number, 0.0))
+        self._apply_churn()
         self._start_round(round_number)
-        clients = self._clients
-        self._wait_for_processes(
-            lambda process: clients[process.index].labels is not None,
+        self._wait_for_peers(
+            self._submit_times,
+            lambda peer: (round_number, LABELS) in simulation.clients[peer].answer_times,
             f"round {round_number}",
-            TIMEOUT_SECONDS + model.voting_seconds,
         )
-        injector.trigger_faults(100)
-        observation = Observation(
-            start_time,
-            scheduler.now,
-            injector.last_recovery_time,
-            clients,
-            set(injector.disturbed),
-            injector.affected | injector.isolated,
-        )
-        scheduler.advance_time(IDLE_SECONDS)
-
-        processes = (node.process for node in self._nodes if node.process is not None)
-        reader = next(p.peer for p in processes if p.peer.last_final_round >= round_number)
-        record = reader.requests.get_record(round_number)
-        assert record is not None
-        check_round(clients, record.participants, record.attempt)
-        present = sorted(clients.keys() - injector.lost)
-        return build_report(
-            record,
-            observation,
-            {peer: self._network.transports[peer] for peer in present},
-            [self._nodes[peer].cpu_seconds for peer in present],
-            self._milestones.get_times(round_number, record.height),
-        )
+        outages.trigger_outages(100)
+        end_time, disturbed = self._scheduler.now, outages.find_affected(self._start_time)
+        restarted = disturbed - outages.find_affected(end_time)
+        restarted -= outages.find_affected(self._start_time, ["partition"])
+        self._scheduler.advance_time(self._model.idle_seconds)
+        reader = next(p for p in simulation.list_processes() if simulation.is_caught_up(p.index))
+        record = reader.peer.requests.get_record(round_number)
+        simulation.promises.check_record(reader, round_number, record)
+        times = self._milestones.get_times(round_number)
+        if recoveries := [t for t in outages.end_times if self._start_time < t < times["chosen"]]:
+            times = {"last recovery": recoveries[-1], **times}
+        present = self._submit_times.keys() - outages.find_affected(inf)
+        peers = (self._submit_times, present, disturbed, restarted)
+        return build_report(simulation, round_number, end_time, times, *peers, self._tracer)
 
     def _start_round(self, round_number: int) -> None:
-        model, injector, now = self._model, self._injector, self._scheduler.now
+        model, clients, outages = self._model, self._simulation.clients, self._outages
         pool_size = min(model.vote_pool_size, model.peer_count)
         vectors = [self._generate_vote(round_number, index) for index in range(pool_size)]
-        votes = [Vote(vector, compute_vector_digest(vector)) for vector in vectors]
-        voters = sorted(set(range(model.peer_count)) - self._offline_peers.keys() - injector.lost)
-        times = schedule.draw_submit_times(model, voters, self._random)
-        faults = schedule.draw_faults(model, round_number, times, injector.isolated, self._random)
-        injector.start_round(faults)
-        self._clients = {
-            peer: ClientRound(round_number, votes[peer % pool_size], now + offset)
-            for peer, offset in times.items()
-        }
-        self._unanswered, self._acknowledged_count = set(voters), 0
-        if (tracer := self._tracer) is not None:
-            tracer.round_number, tracer.origin_time = round_number, now + model.voting_seconds
-        for peer, client in self._clients.items():
-            self._applications[peer].start_round(client)
+        voters = sorted(clients.keys() - self._sleeping_peers - outages.find_affected(inf))
+        offsets = schedule.draw_submit_times(model, voters, self._random)
+        isolated = outages.find_affected(self._start_time, ["partition"])
+        outages.pending = schedule.draw_outages(
+            model, round_number, offsets, isolated, self._random
+        )
+        outages.trigger_outages(0)
+        self._round_number, self._start_time = round_number, self._scheduler.now
+        self._submit_times = {peer: self._start_time + offset for peer, offset in offsets.items()}
+        self._unanswered = set(voters)
+        for peer, offset in offsets.items():
+            clients[peer].votes.pop(round_number - 2, None)  # to free its memory
+            clients[peer].set_vector(round_number, vectors[peer % pool_size])
+            clients[peer].read_labels(round_number)
+            self._scheduler.call_later(offset, self._submit_vote, peer, round_number)
 
-    def _apply_churn(self, round_number: int) -> None:
+    def _submit_vote(self, peer: int, round_number: int) -> None:
+        self._simulation.clients[peer].submit_vote(round_number)
+        if self._tracer and (process := self._simulation.nodes[peer].process):
+            self._tracer.record_event(process, "submit", None)
+
+    def _repeat_requests(self, peer: int) -> None:
+        """The requests of a client end with its peer's process."""
+        if peer in self._submit_times:
+            self._simulation.clients[peer].read_labels(self._round_number)
+            if peer in self._unanswered and self._submit_times[peer] <= self._scheduler.now:
+                self._submit_vote(peer, self._round_number)
+
+    def _count_answer(self, process: Process, round_number: int, answer: str) -> None:
+        """100% is reached once every peer without a fault has an answer to its vote."""
+        if round_number == self._round_number and answer != LABELS:
+            self._unanswered.discard(process.index)
+            if self._outages.pending:
+                is_complete = self._unanswered <= self._outages.find_affected(self._scheduler.now)
+                share = 1 - len(self._unanswered) / len(self._submit_times)
+                self._outages.trigger_outages(100 if is_complete else 100 * share)
+
+    def _apply_churn(self) -> None:
         """Exchange the sleeping devices, and wait until the others have caught up."""
-        if count := int(self._model.peer_count * self._model.churn_percent / 100):
-            candidates = sorted(set(range(self._model.peer_count)) - self._injector.affected)
-            peers = set(self._random.sample(candidates, count))
-            for peer in sorted(peers ^ self._offline_peers.keys()):
-                if (process := self._nodes[peer].process) is not None:
-                    (self._suspend_process if peer in peers else self._resume_process)(process)
-            self._wait_for_processes(
-                lambda process: process.peer.last_final_round == round_number - 1, "the catch-up"
-            )
-            self._scheduler.advance_time(IDLE_SECONDS)
+        model, simulation = self._model, self._simulation
+        if count := int(model.peer_count * model.churn_percent / 100):
+            candidates = simulation.nodes.keys() - self._outages.find_affected(self._scheduler.now)
+            peers = set(self._random.sample(sorted(candidates), count))
+            for process in simulation.list_processes():
+                transport = simulation.network.transports[process.index]
+                if process.index in peers:
+                    process.pause()
+                    transport.suspend(model.is_churn_silent)
+                elif process.index in self._sleeping_peers:
+                    transport.start(process)
+                    process.resume()
+            self._sleeping_peers = peers
+            self._wait_for_peers(candidates - peers, simulation.is_caught_up, "the catch-up")
+            self._scheduler.advance_time(self._model.idle_seconds)
 
-    def _suspend_process(self, process: Process) -> None:
-        transport = self._network.transports[process.index]
-        self._offline_peers[process.index] = transport.list_connected_peers()
-        transport.is_silent = self._model.is_churn_silent
-        transport.stop()
-        process.pause()
+    def _wait_for_peers(
+        self, peers: Collection[int], is_done: Callable[[int], bool], description: str
+    ) -> None:
+        """Run until some peer is done, and every one that has no fault."""
 
-    def _resume_process(self, process: Process) -> None:
-        self._network.transports[process.index].start(process)
-        for remote in self._offline_peers.pop(process.index, ()):
-            process.report_failure(remote)
-        process.resume()
+        def is_complete() -> bool:
+            affected = self._outages.find_affected(self._scheduler.now)
+            return all(p in affected or is_done(p) for p in peers) and any(map(is_done, peers))
+
+        timeout = TIMEOUT_SECONDS + self._model.voting_seconds
+        self._simulation.wait_until(is_complete, timeout, description)
 
     def _share_rows(self, _: Process, batch: WriteBatch) -> None:
         """Store the equal rows of different disks as one object."""
@@ -195,43 +182,6 @@ class _Fleet:
             if key.table is not Table.FRAGMENT:
                 batch.rows[key] = self._shared_rows.setdefault(value, value)
 
-    def _count_answer(self, peer: int, client: ClientRound) -> None:
-        """100% is reached once every peer without a fault has an answer."""
-        if self._clients.get(peer) is client:
-            self._unanswered.discard(peer)
-            self._acknowledged_count += client.acknowledgement_time is not None
-            is_complete = self._unanswered <= self._injector.affected
-            percent = 100 * self._acknowledged_count / len(self._clients)
-            self._injector.trigger_faults(100 if is_complete else percent)
-
-    def _wait_for_processes(
-        self, is_done: Callable[[Process], bool], description: str, timeout: float = TIMEOUT_SECONDS
-    ) -> None:
-        """Run until some peer is done, and every one that is awake and has no fault."""
-        deadline = self._scheduler.now + timeout
-        absent = self._offline_peers.keys() | self._injector.lost
-        pending = [node for node in self._nodes if node.index not in absent]
-        peer_count = len(pending)
-        while True:
-            self._scheduler.advance_time(_CONDITION_INTERVAL_SECONDS)
-            pending = [node for node in pending if not (node.process and is_done(node.process))]
-            late = next((n for n in pending if n.index not in self._injector.affected), None)
-            if late is None and len(pending) < peer_count:
-                return
-            if self._scheduler.now >= deadline:
-                late = late or pending[0]
-                reason = (
-                    late.process.peer.requests.get_status().progress.reason
-                    if late.process
-                    else "down"
-                )
-                raise ViolationError(
-                    "liveness",
-                    f"{description} has not ended after {timeout:g} simulated seconds;"
-                    f" peer {late.index}: {reason}",
-                )
-
-    def _release_memory(self) -> None:
-        self._shared_rows.clear()
-        self._meter.clear_round_caches()
-        gc.collect()
+    def _format_event(self, event: Event) -> str:
+        offset = event.time - self._start_time - self._model.voting_seconds
+        return f"{self._round_number}\t{offset:.4f}\t{event.peer}\t{event.description}\n"

@@ -1,24 +1,60 @@
 """The figures of one simulated round, and their text form."""
 
 import statistics
-from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections import Counter
+from collections.abc import Mapping, Sequence, Set
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from tallynet.protocol.interface import RoundRecord
-from tallynet.simulation.frames import TypeTraffic
-from tallynet.simulation.sizing.client import ClientRound
-from tallynet.simulation.sizing.trace import Step, list_causes
-from tallynet.simulation.transport import Transport
+from tallynet.consensus.messages import Accept
+from tallynet.protocol.interface import VoteState
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.cell_log import CellClosed
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.simulation.client import LABELS
+from tallynet.simulation.node import Process
+from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.trace import Event, Tracer
+from tallynet.simulation.transport import TRAFFIC_COLUMNS
 
 FIRST_STEADY_ROUND = 3
 _WORST_TYPE_COUNT = 6
 
+_Traffic = Mapping[tuple[str, str], float]
 
-@dataclass(frozen=True)
-class Distribution:
+
+class Milestones:
+    """Finds the phases of a round in the messages that the peers send."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._chain, self._scheduler = simulation.chain, simulation.scheduler
+        self._times: dict[tuple[int, str | int], float] = {}  # by height, and name or closed cell
+        simulation.hooks.on_send.append(self._observe_messages)
+        self._chain.on_decision.append(lambda item: self._record_time(item.height, "chosen"))
+
+    def get_times(self, round_number: int) -> dict[str, float]:
+        """Return those of the final attempt. A fleet of one peer sends no message."""
+        height = self._chain.finals[round_number].height
+        times = {key: time for (other, key), time in self._times.items() if other == height}
+        if closes := [times.pop(key) for key in list(times) if isinstance(key, int)]:
+            times = {"first cell closed": closes[0], "last cell closed": closes[-1], **times}
+        return {str(name): time for name, time in times.items()}
+
+    def _record_time(self, height: int, key: str | int) -> None:
+        self._times.setdefault((height, key), self._scheduler.now)
+
+    def _observe_messages(self, process: Process, _: int, messages: list[Message]) -> None:
+        for message in messages:
+            if type(message) is CellClosed:
+                if cell := self._chain.get_epoch(message.height).layout.get_cell(process.index):
+                    self._record_time(message.height, cell.index)
+            elif type(message) is RelayRequest and type(message.request) is Accept:
+                self._record_time(message.height, "proposed")
+
+
+class Distribution(NamedTuple):
     """Of one figure over the peers."""
 
     mean: float
@@ -28,20 +64,8 @@ class Distribution:
 
     @classmethod
     def from_values(cls, values: Sequence[float]) -> "Distribution":
-        p50, p99, maximum = np.percentile(values or [np.nan], [50, 99, 100]).tolist()
-        return cls(float(np.mean(values or [np.nan])), p50, p99, maximum)
-
-
-@dataclass(frozen=True)
-class Observation:
-    """What the clients of one round have seen, and the faults that they ran under."""
-
-    start_time: float
-    end_time: float
-    last_recovery_time: float
-    clients: Mapping[int, ClientRound]
-    disturbed: set[int]  # the peers that any fault has affected
-    unreachable: set[int]  # of these, all but those that were only restarted
+        values = values or [np.nan]
+        return cls(statistics.fmean(values), *np.percentile(values, [50, 99, 100]).tolist())
 
 
 @dataclass(frozen=True)
@@ -65,64 +89,68 @@ class RoundReport:
     sent_packets: Distribution
     connections: Distribution  # the peak of each peer
     cpu_seconds: Distribution
-    traffic: Mapping[str, TypeTraffic]  # the fleet's, by message type
-    worst_sender: tuple[int, Mapping[str, TypeTraffic]]
-    worst_receiver: tuple[int, Mapping[str, TypeTraffic]]
-    critical_path: list[Step]  # to the labels of the peer at p99; empty without a tracer
+    traffic: _Traffic  # the fleet's
+    delivery_times: Mapping[str, float]  # the last of each message type
+    worst_sender: tuple[int, _Traffic]
+    worst_receiver: tuple[int, _Traffic]
+    critical_path: list[Event]  # to the labels of the peer at p99; empty without a tracer
 
 
 def build_report(
-    record: RoundRecord,
-    observation: Observation,
-    transports: Mapping[int, Transport],
-    cpu_seconds: Sequence[float],
+    simulation: Simulation,
+    round_number: int,
+    end_time: float,
     milestones: Mapping[str, float],
+    submit_times: Mapping[int, float],
+    present_peers: Set[int],
+    disturbed_peers: Set[int],
+    restarted_peers: Set[int],
+    tracer: Tracer | None,
 ) -> RoundReport:
-    """`transports` and `cpu_seconds` are those of the peers that are neither asleep nor lost."""
-    clients = observation.clients
-    ends = {
-        peer: client.labels_time
-        for peer, client in clients.items()
-        if client.labels_time is not None and client.labels_time <= observation.end_time + 1
-    }
-    timed_peers = sorted(ends.keys() - observation.disturbed or ends, key=ends.__getitem__)
+    """`restarted_peers` are those of `disturbed_peers` that had no other fault, and run again."""
+
+    def get_answer_times(answer: str) -> dict[int, float]:
+        key, clients = (round_number, answer), simulation.clients.items()
+        return {peer: item.answer_times[key] for peer, item in clients if key in item.answer_times}
+
+    ends = {peer: time for peer, time in get_answer_times(LABELS).items() if time <= end_time + 1}
+    timed_peers = sorted(ends.keys() - disturbed_peers or ends, key=ends.__getitem__)
     first_end = min(ends.values())
-    origin = max(c.submit_time for c in clients.values() if c.submit_time <= first_end)
-    if observation.start_time < observation.last_recovery_time < milestones["chosen"]:
-        milestones = {"last recovery": observation.last_recovery_time, **milestones}
-    acknowledgement_seconds = [
-        client.acknowledgement_time - client.submit_time
-        for client in map(clients.__getitem__, timed_peers)
-        if client.acknowledgement_time is not None
-    ]
-    missed = clients.keys() - record.participants
-    traffic: defaultdict[str, TypeTraffic] = defaultdict(TypeTraffic)
+    origin = max(time for time in submit_times.values() if time <= first_end)
+    acknowledgements = get_answer_times(VoteState.ACKNOWLEDGED.value)
+    waits = {peer: time - submit_times[peer] for peer, time in acknowledgements.items()}
+    record = simulation.promises.rounds[round_number].record
+    assert record is not None
+    missed = submit_times.keys() - record.participants
+    transports = {peer: simulation.network.transports[peer] for peer in sorted(present_peers)}
+    links = {peer: transport.link for peer, transport in transports.items()}
+    traffic: Counter[tuple[str, str]] = Counter()
     for transport in transports.values():
-        for name, item in transport.traffic.items():
-            traffic[name].add_traffic(item)
-    links = [transport.link for transport in transports.values()]
-    sender = max(transports, key=lambda peer: transports[peer].link.sent_bytes)
-    receiver = max(transports, key=lambda peer: transports[peer].link.received_bytes)
-    last_step = clients[timed_peers[len(timed_peers) * 99 // 100]].labels_step
+        traffic.update(transport.traffic)
+    sender = max(links, key=lambda peer: links[peer].sent_bytes)
+    receiver = max(links, key=lambda peer: links[peer].received_bytes)
+    last_key = (timed_peers[len(timed_peers) * 99 // 100], round_number, LABELS)
+    events = tracer.answers[last_key].list_causes(origin) if tracer else []
     return RoundReport(
-        record.round,
+        round_number,
         record.registered_count - len(transports),
         len(record.participants),
         [attempt.reason for attempt in record.aborted_attempts],
-        sorted(missed - observation.disturbed),
-        sorted(missed & observation.disturbed - observation.unreachable),
+        sorted(missed - disturbed_peers),
+        sorted(missed & restarted_peers),
         {name: time - origin for name, time in milestones.items()},
         Distribution.from_values([ends[peer] - origin for peer in timed_peers]),
-        Distribution.from_values(acknowledgement_seconds),
-        Distribution.from_values([link.sent_bytes for link in links]),
-        Distribution.from_values([link.received_bytes for link in links]),
-        Distribution.from_values([link.sent_packets for link in links]),
+        Distribution.from_values([waits[peer] for peer in timed_peers if peer in waits]),
+        Distribution.from_values([link.sent_bytes for link in links.values()]),
+        Distribution.from_values([link.received_bytes for link in links.values()]),
+        Distribution.from_values([link.sent_packets for link in links.values()]),
         Distribution.from_values([item.peak_connection_count for item in transports.values()]),
-        Distribution.from_values(cpu_seconds),
-        {name: replace(item, last_time=item.last_time - origin) for name, item in traffic.items()},
+        Distribution.from_values([simulation.nodes[peer].cpu_seconds for peer in transports]),
+        traffic,
+        {name: time - origin for name, time in simulation.network.delivery_times.items()},
         (sender, transports[sender].traffic),
         (receiver, transports[receiver].traffic),
-        [step._replace(time=step.time - origin) for step in list_causes(last_step, origin)],
+        [event._replace(time=event.time - origin) for event in events],
     )
 
 
@@ -148,14 +176,13 @@ def format_report(report: RoundReport, vote_bytes: float) -> str:
         f"  {'per peer':28}" + "".join(f"{name:>10}" for name in ("mean", "p50", "p99", "worst")),
     ]
     for title, figure, unit, decimals in rows:
-        values = (figure.mean, figure.p50, figure.p99, figure.maximum)
-        lines.append(f"  {title:28}" + "".join(f"{v / unit:10.{decimals}f}" for v in values))
-    for title, (peer, traffic), attribute in (
-        ("upload", report.worst_sender, "sent_bytes"),
-        ("download", report.worst_receiver, "received_bytes"),
+        lines.append(f"  {title:28}" + "".join(f"{v / unit:10.{decimals}f}" for v in figure))
+    for title, (peer, traffic), column in (
+        ("upload", report.worst_sender, "KB out"),
+        ("download", report.worst_receiver, "KB in"),
     ):
-        sizes = sorted(((getattr(item, attribute), name) for name, item in traffic.items()))[::-1]
-        parts = (f"{name} {size / vote_bytes:.1f}" for size, name in sizes[:_WORST_TYPE_COUNT])
+        sizes = _sum_columns(traffic, column).most_common(_WORST_TYPE_COUNT)
+        parts = (f"{name} {1000 * size / vote_bytes:.1f}" for name, size in sizes)
         lines.append(f"  worst {title}, peer {peer}, V: {', '.join(parts)}")
     if report.critical_path:
         lines.append("  critical path to the peer at p99 (the cause of a timer is a guess):")
@@ -171,16 +198,12 @@ def format_traffic(report: RoundReport, peer_count: int) -> str:
     }
     lines = []
     for title, (traffic, divisor) in tables.items():
-        columns = ("frames out", "frames in", "packets out", "KB out", "KB in")
-        lines.append(f"  {title:28}" + "".join(f"{name:>12}" for name in columns))
-        for name, item in sorted(
-            traffic.items(), key=lambda pair: -pair[1].sent_bytes - pair[1].received_bytes
-        ):
-            counts = (item.sent_frames, item.received_frames, item.sent_packets)
-            values = (*counts, item.sent_bytes / 1e3, item.received_bytes / 1e3)
-            line = f"    {name:26}" + "".join(f"{value / divisor:12.1f}" for value in values)
-            if traffic is report.traffic and item.received_frames:
-                line += f"  last at {item.last_time:.2f} s"
+        lines.append(f"  {title:28}" + "".join(f"{name:>12}" for name in TRAFFIC_COLUMNS))
+        for name, _ in _sum_columns(traffic, "KB out", "KB in").most_common():
+            values = (traffic.get((name, column), 0) / divisor for column in TRAFFIC_COLUMNS)
+            line = f"    {name:26}" + "".join(f"{value:12.1f}" for value in values)
+            if traffic is report.traffic and name in report.delivery_times:
+                line += f"  last at {report.delivery_times[name]:.2f} s"
             lines.append(line)
     return "\n".join(lines)
 
@@ -199,6 +222,10 @@ def format_summary(reports: Sequence[RoundReport], vote_bytes: float) -> str:
         f" {sum(len(r.abort_reasons) for r in reports)} aborts;"
         f" {sum(len(r.missed_undisturbed + r.missed_restarted) for r in reports)} votes missed"
     )
+
+
+def _sum_columns(traffic: _Traffic, *columns: str) -> Counter[str]:
+    return Counter({name: sum(traffic.get((name, c), 0) for c in columns) for name, _ in traffic})
 
 
 def _format_peers(peers: list[int]) -> str:

@@ -1,4 +1,4 @@
-"""Draws the links of a fleet, and the submit times and faults of each round."""
+"""Draws the scenario of a fleet, and the submit times and faults of each round."""
 
 from collections.abc import Collection, Sequence
 from math import log
@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tallynet.protocol.genesis import Member
-from tallynet.simulation.link import LinkClass
-from tallynet.simulation.scenario import build_member
+from tallynet.protocol.genesis import Genesis
+from tallynet.simulation.link import MOBILE_LINKS, LinkClass
+from tallynet.simulation.scenario import Scenario, build_member
 from tallynet.simulation.sizing.model import Action, FleetModel
 
 # With these, about 3% of the lognormal submit times are cut to the end of the voting.
@@ -24,7 +24,7 @@ LATE_DROPOUT_OFFSET_SECONDS = (-1.5, 2.0)  # from the last submit
 RETURN_OFFSET_SECONDS = 12.0  # from the last submit to the end of all dropouts
 
 
-class Fault(NamedTuple):
+class Outage(NamedTuple):
     action: Action
     peers: Sequence[int]
     duration_seconds: float
@@ -32,24 +32,39 @@ class Fault(NamedTuple):
     acknowledged_percent: int = 0  # the trigger; 0 is the round's start
 
 
-def assign_links(model: FleetModel, random: Random) -> list[LinkClass]:
+def assign_links(classes: Sequence[LinkClass], peer_count: int, random: Random) -> list[LinkClass]:
     """Return each peer's link, with the classes in proportion to their weights."""
-    bounds = np.cumsum([link.weight for link in model.links])
-    quantiles = (np.arange(model.peer_count) + 0.5) / model.peer_count
-    links = [model.links[index] for index in bounds.searchsorted(quantiles * bounds[-1])]
+    bounds = np.cumsum([link.weight for link in classes])
+    quantiles = (np.arange(peer_count) + 0.5) / peer_count
+    links = [classes[index] for index in bounds.searchsorted(quantiles * bounds[-1])]
     random.shuffle(links)
     return links
 
 
-def build_members(
-    model: FleetModel, links: Sequence[LinkClass], random: Random
-) -> tuple[Member, ...]:
-    peers = range(model.peer_count)
-    outbound_only = set(random.sample(peers, int(len(peers) * model.outbound_only_percent / 100)))
-    hints = [0 if model.hints == "none" else link.uplink_kbps for link in links]
-    if model.hints == "wrong":
-        random.shuffle(hints)
-    return tuple(build_member(i, hints[i], accepts_inbound=i not in outbound_only) for i in peers)
+def build_scenario(model: FleetModel, random: Random) -> Scenario:
+    count = model.peer_count
+    hinted_links = links = assign_links(model.links, count, random)
+    outbound_only = set(random.sample(range(count), int(count * model.outbound_only_percent / 100)))
+    if model.hints in ("wrong", "mobile"):
+        hinted_links = assign_links(
+            model.links if model.hints == "wrong" else MOBILE_LINKS, count, random
+        )
+    members = tuple(
+        build_member(i, link.uplink_kbps * (model.hints != "none"), "", i not in outbound_only)
+        for i, link in enumerate(hinted_links)
+    )
+    return Scenario(
+        seed=random.getrandbits(128 * count) % 2**64,
+        genesis=Genesis(model.settings, b"", members),
+        links=tuple(links),
+        packet_loss_rate=model.packet_loss_percent / 100,
+        max_latency_seconds=0,
+        min_sync_seconds=model.sync_seconds,
+        max_sync_seconds=model.sync_seconds,
+        cpu_scale=model.cpu_scale,
+        machines=model.machines,
+        is_encoded=False,
+    )
 
 
 def draw_submit_times(model: FleetModel, voters: Sequence[int], random: Random) -> dict[int, float]:
@@ -63,14 +78,14 @@ def draw_submit_times(model: FleetModel, voters: Sequence[int], random: Random) 
     return {peer: f * model.voting_seconds for peer, f in zip(voters, fractions, strict=True)}
 
 
-def draw_faults(
+def draw_outages(
     model: FleetModel,
     round_number: int,
     submit_times: dict[int, float],
     affected: Collection[int],
     random: Random,
-) -> list[Fault]:
-    """Return the faults of one round. Only mass faults can include the `affected` peers."""
+) -> list[Outage]:
+    """Return those of one round. Only mass faults can include the `affected` peers."""
     eligible, end = set(submit_times).difference(affected), model.voting_seconds
 
     def draw_groups(candidates: Collection[int], percent: float) -> list[list[int]]:
@@ -79,22 +94,22 @@ def draw_faults(
         eligible.difference_update(peers)
         return [peers[start::GROUP_COUNT] for start in range(min(GROUP_COUNT, len(peers)))]
 
-    def build_dropout(peers: list[int], offset: float) -> Fault:
-        return Fault("partition", peers, end + RETURN_OFFSET_SECONDS - offset, offset)
+    def build_dropout(peers: list[int], offset: float) -> Outage:
+        return Outage("partition", peers, end + RETURN_OFFSET_SECONDS - offset, offset)
 
     early_voters = [peer for peer in eligible if submit_times[peer] <= EARLY_SUBMIT_FRACTION * end]
-    faults = [
+    outages = [
         build_dropout(group, max(0.0, end + random.uniform(*LATE_DROPOUT_OFFSET_SECONDS)))
         for group in draw_groups(early_voters, model.late_dropout_percent)
     ]
     for group in draw_groups(eligible, model.early_dropout_percent):
-        faults.append(build_dropout(group, random.uniform(0, EARLY_DROPOUT_FRACTION * end)))
+        outages.append(build_dropout(group, random.uniform(0, EARLY_DROPOUT_FRACTION * end)))
     for group in draw_groups(eligible, model.restart_percent):
         downtime = random.uniform(*RESTART_DOWNTIME_SECONDS)
-        faults.append(Fault("kill", group, downtime, random.uniform(0, RESTART_FRACTION * end)))
+        outages.append(Outage("kill", group, downtime, random.uniform(0, RESTART_FRACTION * end)))
     for number, action, percent, acknowledged_percent, duration in model.mass_faults:
         if number == round_number:
             count = min(int(model.peer_count * percent / 100), len(submit_times))
             peers = random.sample(sorted(submit_times), count)
-            faults.append(Fault(action, peers, duration, 0.0, acknowledged_percent))
-    return faults
+            outages.append(Outage(action, peers, duration, 0.0, acknowledged_percent))
+    return outages

@@ -1,5 +1,6 @@
 """Makes the peers of one process share the results of pure functions, to save time and memory."""
 
+import time
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
@@ -12,7 +13,6 @@ from tallynet.protocol.roles.proposer import rebalance
 from tallynet.protocol.services.dispersal import disperser, upload_bases
 from tallynet.protocol.services.routing.chunked_request import ChunkedRequest
 from tallynet.protocol.services.tallying import reconstruction
-from tallynet.simulation.sizing.cpu import CpuMeter
 from tallynet.tally.codec import VectorCodec
 
 
@@ -28,8 +28,9 @@ def _build_codec_key(probe_count: int, class_count: int, reference: object) -> H
     return probe_count, class_count, id(reference)
 
 
+_KeyBuilder = Callable[..., Hashable]
 # (the modules or classes that have the attribute, its name, the key of a call)
-_Target = tuple[tuple[object, ...], str, Callable[..., Hashable]]
+_Target = tuple[tuple[object, ...], str, _KeyBuilder]
 
 # A real peer runs these on every call. Vectors are never modified, so `id` identifies them.
 _REPEATED_CALLS: tuple[_Target, ...] = (
@@ -53,6 +54,48 @@ _CACHED_CALLS: tuple[_Target, ...] = (
     ((history,), "build_task_graph", _build_value_key),
     ((delegation,), "assign_delegates", _build_value_key),
 )
+
+
+class CpuMeter:
+    """A CPU clock that advances for a shared result as if the call had run again."""
+
+    def __init__(self) -> None:
+        self._peer = 0  # whose code is running
+        self._skipped_seconds = 0.0
+        self._round_caches: list[dict[Hashable, Any]] = []
+
+    def read_time(self, peer: int) -> float:
+        """Also charge the following calls to `peer`."""
+        self._peer = peer
+        return time.thread_time() + self._skipped_seconds
+
+    def clear_round_caches(self) -> None:
+        for cache in self._round_caches:
+            cache.clear()
+
+    def memoize(
+        self, function: Callable[..., Any], build_key: _KeyBuilder, is_cached_by_peer: bool
+    ) -> Callable[..., Any]:
+        """If `is_cached_by_peer`, each peer is charged once, and the results outlive a round."""
+        # Each entry holds the arguments too, because the key may contain their `id`.
+        cache: dict[Hashable, tuple[Any, float, set[int], object]] = {}
+        if not is_cached_by_peer:
+            self._round_caches.append(cache)
+
+        def call_function(*args: Any, **kwargs: Any) -> Any:
+            if (key := build_key(*args, **kwargs)) not in cache:
+                start_time, result = self.read_time(self._peer), function(*args, **kwargs)
+                seconds = self.read_time(self._peer) - start_time
+                cache[key] = (result, seconds, set(), args)
+                self._skipped_seconds -= seconds  # it is charged below
+            result, seconds, charged_peers, _ = cache[key]
+            if self._peer not in charged_peers:
+                self._skipped_seconds += seconds
+            if is_cached_by_peer:
+                charged_peers.add(self._peer)
+            return result
+
+        return call_function
 
 
 @contextmanager
