@@ -8,6 +8,7 @@ from msgspec import structs
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import FreshnessReply, LabelsReply
 from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.monitoring import HeartbeatReply
 from tallynet.protocol.placement import layout
 from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
 from tallynet.simulation.scenario import build_member
@@ -113,6 +114,8 @@ def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers(
     run_round(simulation, other_peers)
     assert leader not in simulation.registered
     simulation.network.remove_cut(cut)
+    # Only its missing readiness may make the child ping others, not a report of a lost quorum.
+    simulation.network.lost_types = {HeartbeatReply}
 
     start_peers(simulation, [child])
 
