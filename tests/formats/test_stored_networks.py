@@ -3,6 +3,7 @@
 import contextlib
 import json
 import tarfile
+from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
@@ -66,6 +67,8 @@ def test_network_serves_its_rounds_and_finishes_the_open_one(answers, tmp_path):
     with run_network(tmp_path / "cells", indices) as network:
         check_responses(network, answers)
         check_checkpoint(network, answers, tmp_path / "learners" / "sklearn.npz")
+        if find_spec("torch"):  # in this test, because starting the network is most of the cost
+            check_checkpoint(network, answers, tmp_path / "learners" / "torch.npz")
 
         network.submit_votes(open_round, sorted(set(indices) - voters))
         record = network.request_answer(0, f"/v1/rounds/{open_round}")
@@ -75,12 +78,6 @@ def test_network_serves_its_rounds_and_finishes_the_open_one(answers, tmp_path):
             np.save(votes_directory / f"{index}.npy", compute_vote(open_round, index))
         run_command("audit", network.directory, f"--round={open_round}", "--votes", votes_directory)
         check_repeated_votes(network, answers, first_round=open_round - 2)
-
-
-def test_torch_checkpoint_resumes(answers, tmp_path):
-    pytest.importorskip("torch")
-    with run_network(tmp_path / "cells", answers["cells"]["peers"]) as network:
-        check_checkpoint(network, answers["cells"], tmp_path / "learners" / "torch.npz")
 
 
 def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):
