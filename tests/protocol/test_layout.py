@@ -82,7 +82,8 @@ def test_rebalance_without_one_holder_moves_few_voters_to_another_cell():
     registry = build_registry(1_000)
     before, after = build_layout(registry), build_layout(registry, [9], absent_at_rebalance=[9])
     moved = [v for v in registry.members if before.get_cell(v).index != after.get_cell(v).index]
-    assert len(moved) < 100
+    # The bound depends on the number of cells, and not on their size.
+    assert len(moved) <= len(before.cells) ** 2 < len(before.cells[0].voters)
 
 
 def test_churn_keeps_the_cells_and_most_connections():
@@ -149,7 +150,7 @@ def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
     assert not any(is_relay(layout, peers[0]) for peers in candidates)
-    standbys = [list(islice(layout.iterate_node_candidates(node), 2))[1] for node in range(166)]
+    standbys = [list(islice(layout.iterate_node_candidates(node), 2))[1] for node in inner_nodes]
     assert {registry.members[peer].uplink_kbps for peer in standbys} == {5_000}
     assert max(Counter(standbys).values()) <= 2
     assert next(layout.iterate_proposers(2)) not in standbys

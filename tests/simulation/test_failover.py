@@ -192,8 +192,8 @@ def test_offline_voter_does_not_ping_the_whole_fleet(monkeypatch):
     assert destinations & cell_peers
     # Beyond its cell: candidates for the proposer and its parent, and one random peer per interval.
     interval_count = 120 / simulation.scenario.timing.heartbeat_interval_seconds
-    assert len(destinations - cell_peers) <= 3 * layout.FALLBACK_CANDIDATE_COUNT + interval_count
-    assert len(destinations) < 35
+    max_count = 3 * layout.FALLBACK_CANDIDATE_COUNT + interval_count
+    assert len(destinations - cell_peers) <= max_count < (60 - len(cell_peers)) / 2
 
 
 def test_message_whose_destination_keeps_changing_waits_for_its_timer():

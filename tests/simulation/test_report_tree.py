@@ -86,7 +86,9 @@ def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
     # A hop repeats a report on its own timer or after a change, not for each copy that it receives.
     timer_count = 30 / simulation.scenario.timing.retry_delay_seconds
     assert 0 < counts.total() <= len(counts) * timer_count
-    assert counts.total() < 3_000  # nor do the hops multiply
+    # Nor do the hops multiply: there are no more than one for each cell and level.
+    cell_count = len(simulation.chain.epoch.layout.cells)
+    assert len(counts) <= cell_count * cell_count.bit_length()
 
 
 def test_proposer_gets_reports_only_as_merged_by_its_children(simulation):
