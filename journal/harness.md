@@ -27,5 +27,23 @@ checker. Neither could run 40,000 peers.
 - **A mistake:** `carry_over` first forced its abort by killing two thirds of a cell. It passed at 40 peers, but at most sizes
   that leaves too few fragments to rebuild a vote. A join below the quorum now forces the abort, and costs no holder.
 
+- **The sleeping fleet is a workload with its own driver**, a subclass that replaces the rounds with sessions. It has no client,
+  cluster, history or checker of its own, and needed one exception in the rules: its rounds may end without a quorum online.
+  For six settings of 30 to 1,000 peers, every session and every time of the ideal server equals the outside harness's.
+- **Mutations run on any saved history**, not only a sleeping fleet's. Those of a tally rewrite every reply of the round, so that
+  only the sum can show them. All 19 are detected in a real run of 30 devices that are online 92% of the time.
+- **`cell_outage` beside `carry_over`.** A join needs the operator's key, so `--secret` could not run `carry_over`. Lost holders
+  need none, if they return within the 60 s that a cell waits for a vote; only a third of the peers are holders, so that three
+  fifths of them leave the fleet its quorum. The rule `abort_not_exercised` had accepted a running voter, which submits again by
+  itself and proves nothing. It now needs one that is down from the next attempt's first reply until the round is final.
+- **Key orders are signed in advance, and permissions when they are needed**: one command for each round and peer is too slow. The
+  key sequence is checked as a function of the height, which needs no clock.
+- **Two kinds of damage.** A random block may be unused, so a peer need not report it. Flipped bits in rows must be reported.
+- **`nat.py` and `endurance.py` subclass the driver.** `nat.py` runs ten hosts in its namespaces, so a tenth of the peers roam, not
+  one. Rejected: one driver that enters the namespaces, which needs a hook in the client, the processes and the roster.
+  **A mistake:** the absent peer of `endurance.py` kept one waiting request for each missed round, and so fetched all labels at once.
+  `membership_processes.py` stays apart: it signs 10,000 requests in one command, where the harness runs three for each join.
+  `daily_cycle.py` and `membership_simulated.py` run the simulator, and share nothing with the harness.
+
 The two harnesses agree: `live_fleet` at 30 peers, run side by side, took 3.9, 1.2 and 5.6 s here and 4.0, 1.1 and 6.2 s there.
 The checks can fail: release 0.1.0 fails the `repair` workload, whose second round stalls, and `tests/harness/` breaks each rule in a synthetic history.

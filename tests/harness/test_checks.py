@@ -188,6 +188,14 @@ VIOLATING_HISTORIES: list[tuple[str, History]] = [
     ),
     ("round_not_served", remove_exchanges(lambda e: e.peer == 1 and e.request_time == 1000)),
     ("tally_not_served", remove_exchanges(lambda e: e.operation == "tally")),
+    (
+        "tally_not_served",  # every disk was replaced, and no fragment was repaired
+        add_events(
+            *(Fault("wipe", peer, 30 + peer, 30 + peer) for peer in PEERS),
+            build_error("tally", 1, 1000, 503, "unavailable"),
+            history=remove_exchanges(lambda e: e.operation == "tally"),
+        ),
+    ),
     ("acknowledged_on_full_disk", add_events(Fault("disk_full", 0, 9, 16))),
     ("storage_error_missing", add_events(Fault("disk_full", 0, 1, 5), build_status(0, 2, 0))),
     ("storage_error_remains", add_events(Fault("disk_full", 0, 1, 5), build_status(0, 6, 0, "x"))),
