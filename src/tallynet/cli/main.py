@@ -1,11 +1,13 @@
 """The root command. It imports a subcommand's module only when that subcommand is used."""
 
+import contextlib
 import pkgutil
 from typing import cast
 
 import click
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.process import optimize_imports
 from tallynet.runtime.signals import interrupt_on_termination
 
 SUBCOMMANDS = {
@@ -21,6 +23,7 @@ SUBCOMMANDS = {
     "simulate": "tallynet.cli.simulate:run_simulations",
     "simulate-fleet": "tallynet.cli.simulate_fleet:simulate_fleet_command",
 }
+TRAINING_SUBCOMMANDS = ("demo", "learn")  # their linear algebra can use every core
 
 
 class LazyGroup(click.Group):
@@ -32,7 +35,8 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in SUBCOMMANDS:
             return None
-        return cast(click.Command, pkgutil.resolve_name(SUBCOMMANDS[cmd_name]))
+        with contextlib.nullcontext() if cmd_name in TRAINING_SUBCOMMANDS else optimize_imports():
+            return cast(click.Command, pkgutil.resolve_name(SUBCOMMANDS[cmd_name]))
 
     def invoke(self, ctx: click.Context) -> object:
         """Print an expected failure as one message, without a traceback, and exit with 1."""

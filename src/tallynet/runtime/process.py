@@ -1,15 +1,27 @@
-"""The entry point of a peer process."""
+"""The entry point of a peer process, and the imports of any process that is to start quickly."""
 
+import contextlib
 import gc
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
-# NumPy's BLAS reads these when it is imported, and would otherwise start one thread per core.
-_IMPORT_ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",
-    "OMP_NUM_THREADS": "1",
-    "VECLIB_MAXIMUM_THREADS": "1",
-}
+# NumPy's BLAS reads these when it is imported. It would otherwise start one thread per core, each
+# of which spins for some time: 2 s of CPU in all on 32 cores.
+_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
+
+
+@contextlib.contextmanager
+def optimize_imports() -> Iterator[None]:
+    """Make the imports of the block cheaper, for a process that does no linear algebra."""
+    os.environ.update(dict.fromkeys(_THREAD_VARIABLES, "1"))
+    # Modules live until the process ends, so no collection needs to traverse them.
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def run_peer(directory: Path) -> None:
@@ -17,11 +29,6 @@ def run_peer(directory: Path) -> None:
 
     Raises `OperatorError` if it cannot start, and `SystemExit` after logging an internal error.
     """
-    os.environ.update(_IMPORT_ENVIRONMENT)
-    # Modules live until the process ends, so no collection needs to traverse them.
-    gc.disable()
-    from tallynet.runtime.service import serve_peer
-
-    gc.freeze()
-    gc.enable()
+    with optimize_imports():
+        from tallynet.runtime.service import serve_peer
     serve_peer(directory)
