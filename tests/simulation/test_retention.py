@@ -4,8 +4,10 @@ import itertools
 
 import pytest
 
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Table, VoteState
+from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.tallying.height_states import MAX_FINISHED_HEIGHT_COUNT
 from tallynet.simulation.reference import hash_integers
@@ -14,7 +16,9 @@ from tallynet.tally.vector import parse_vector
 from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
+    TIMEOUT_SECONDS,
     admit_votes,
+    count_sent_messages,
     get_status,
     join_peers,
     read_tally,
@@ -163,3 +167,22 @@ def test_reading_many_tallies_keeps_few_in_memory():
 
     loaded_heights = simulation.nodes[0].process.peer._height_states._stores
     assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt
+
+
+@pytest.mark.parametrize(("page_bytes", "request_count"), [(64_000, 3), (1, 39)])
+def test_missed_labels_arrive_in_pages(monkeypatch, page_bytes, request_count):
+    monkeypatch.setattr("tallynet.protocol.chain.labels.MAX_PAGE_BYTES", page_bytes)
+    members = [build_member(0), build_member(1), build_member(2, accepts_inbound=False)]
+    simulation = start_network(members)
+    simulation.stop_peers([2])
+    for _ in range(40):
+        run_round(simulation, [0, 1])
+    start_peers(simulation, [2])
+    counts = count_sent_messages(simulation)
+
+    for round_number in range(1, 41):
+        simulation.clients[2].read_round(round_number)
+        simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+    assert counts[LabelsRequest] == request_count
+    assert simulation.count_marks()[Mark.LABELS_FETCHED] == 39

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import takewhile
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -10,7 +11,12 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.history import EncodedLabels, LabelsReply, LabelsRequest
+from tallynet.protocol.messages.history import (
+    LABELS_PER_PAGE,
+    EncodedLabels,
+    LabelsReply,
+    LabelsRequest,
+)
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.tally.codec import VectorCodec
@@ -20,6 +26,9 @@ from tallynet.tally.vector import DecodeError, compute_vector_digest
 # Other rounds are stored as deltas, so reading a round decodes at most this many rows.
 KEYFRAME_INTERVAL = 16
 CACHED_ROUND_COUNT = 3
+# A client that reads a missed round mostly reads the next ones too. A page of this size takes
+# half a second, or three round trips, on a low-bandwidth link.
+MAX_PAGE_BYTES = 64_000
 
 
 class LabelStore:
@@ -61,11 +70,16 @@ class LabelStore:
             self._cache_labels(round_number, labels)
         return labels
 
-    def fetch_labels(self, round_number: int) -> Labels | None:
-        """Return the labels of a final round, or start fetching them and return None."""
+    def fetch_labels(self, round_number: int, page_bytes: int = 0) -> Labels | None:
+        """Return the labels of a final round, or start fetching them and return None.
+
+        The missing rounds that follow come in the same reply, up to `page_bytes` in all.
+        """
         labels = self.read_labels(round_number)
         if (missing_round := self._find_missing_row(round_number)) is not None:
-            self._fetches.demand_value(missing_round, lambda: self._create_fetch(missing_round))
+            self._fetches.demand_value(
+                missing_round, lambda: self._create_fetch(missing_round, page_bytes)
+            )
         return labels
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
@@ -110,48 +124,75 @@ class LabelStore:
         if (labels := self.read_labels(round_number)) is None:
             return None
         encoded = self._read_row(round_number)
-        if encoded is None or not encoded.is_delta or has_previous:
+        if encoded is None or encoded.is_delta == has_previous:
             return encoded
-        return self._encode_keyframe(labels)
+        if not has_previous:
+            return self._encode_keyframe(labels)
+        if round_number == 1 or self.read_labels(round_number - 1) is None:
+            return encoded
+        payload = encode_labels(labels, self.get_codec(round_number))
+        return min(encoded, EncodedLabels(True, payload), key=lambda item: len(item.payload))
 
     def handle_request(self, sender: int, request: LabelsRequest) -> None:
-        encoded = self.export_labels(request.round_number, request.has_previous)
-        if encoded is None and request.has_previous:
-            # Damage may have destroyed the row's base or decision here. The sender has both.
-            encoded = self._read_row(request.round_number)
-        reply = LabelsReply(self._history.height, request.round_number, encoded)
+        page: list[EncodedLabels] = []
+        free_bytes = min(request.page_bytes, MAX_PAGE_BYTES)
+        for round_number in range(request.round_number, request.round_number + request.round_count):
+            has_previous = request.has_previous or bool(page)
+            encoded = self.export_labels(round_number, has_previous)
+            if encoded is None and request.has_previous and not page:
+                # Damage may have destroyed the row's base or decision here. The sender has both.
+                encoded = self._read_row(round_number)
+            if encoded is None:
+                break
+            if (free_bytes := free_bytes - len(encoded.payload)) >= 0 or not page:
+                page.append(encoded)
+            if free_bytes <= 0:
+                break
+        reply = LabelsReply(self._history.height, request.round_number, page)
         self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: LabelsReply) -> None:
-        round_number, encoded = reply.round_number, reply.labels
-        if (fetch := self._fetches.get(round_number)) is None:
+        first_round = reply.round_number
+        if (fetch := self._fetches.get(first_round)) is None:
             return
         # A delta without its base answers a request of an earlier process with another disk.
-        if encoded is None or self._lacks_base(round_number, encoded):
+        if not reply.page or self._lacks_base(first_round, reply.page[0]):
             fetch.handle_refusal(sender)
             return
-        _, final = self._history.get_final(round_number)
+        rounds = range(first_round, first_round + self._count_page_rounds(first_round))
         try:
-            labels = self.verify_labels(round_number, encoded, final)
+            for round_number, encoded in zip(rounds, reply.page, strict=False):
+                _, final = self._history.get_final(round_number)
+                labels = self.verify_labels(round_number, encoded, final)
+                self.store_labels(round_number, encoded, labels)
+                self._disk.request_sync()
+                self._outbox.count_mark(Mark.LABELS_FETCHED)
         except RemoteProtocolError:
-            fetch.handle_refusal(sender)  # its next answer would be the same
+            if first_round in self._fetches:
+                fetch.handle_refusal(sender)  # its next answer would be the same
             raise
-        self.store_labels(round_number, encoded, labels)
-        self._disk.request_sync()
-        self._outbox.count_mark(Mark.LABELS_FETCHED)
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
 
-    def _create_fetch(self, round_number: int) -> Fetch:
+    def _create_fetch(self, round_number: int, page_bytes: int) -> Fetch:
         return Fetch(
             self._environment,
             self._detector,
             self._iterate_sources,
             lambda: LabelsRequest(
-                self._history.height, round_number, self.has_labels(round_number - 1)
+                self._history.height,
+                round_number,
+                self.has_labels(round_number - 1),
+                self._count_page_rounds(round_number),
+                page_bytes,
             ),
         )
+
+    def _count_page_rounds(self, first_round: int) -> int:
+        """Count `first_round` and the final rounds after it, up to one whose row is here."""
+        rounds = range(first_round + 1, self._history.last_final_round + 1)[: LABELS_PER_PAGE - 1]
+        return 1 + len(list(takewhile(lambda number: self._read_row(number) is None, rounds)))
 
     def _find_missing_row(self, round_number: int) -> int | None:
         """Return the last round whose row is absent, and is needed to decode `round_number`.

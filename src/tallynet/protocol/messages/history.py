@@ -11,6 +11,7 @@ from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 DECISIONS_PER_PAGE = 128
+LABELS_PER_PAGE = 16  # rounds; the receiver decodes them all in one event
 
 
 class EncodedLabels(Struct, frozen=True, array_like=True):
@@ -44,13 +45,18 @@ class HistoryPage(Message, tag=4):
 
 
 class LabelsRequest(Message, tag=5):
+    """Asks for `round_number`, and for as many of the further rounds as fit in `page_bytes`."""
+
     round_number: Natural
     has_previous: bool
+    round_count: Annotated[int, Meta(ge=1, le=LABELS_PER_PAGE)]
+    page_bytes: Natural
 
 
 class LabelsReply(Message, tag=6):
     round_number: Natural
-    labels: EncodedLabels | None
+    # Of consecutive rounds. It is empty if the sender lacks the first.
+    page: Annotated[list[EncodedLabels], Meta(max_length=LABELS_PER_PAGE)]
 
 
 class FreshnessRequest(AttemptMessage, tag=10):

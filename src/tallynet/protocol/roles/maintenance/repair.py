@@ -132,7 +132,7 @@ class Repair:
             budget.end_transfer()
         if round_number is not None and budget.check_pause():
             self._requested_round = round_number
-            self._labels.fetch_labels(round_number)
+            self._labels.fetch_labels(round_number, TRANSFER_BYTES)
             budget.continue_transfer()
 
     def _start_job(self, height: int) -> _Job:
