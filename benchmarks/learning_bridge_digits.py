@@ -2,8 +2,8 @@
 
 import click
 import numpy as np
-from learning_tabular import ROUND_COUNT, create_torch_learner, split_digits
 
+from benchmarks.learning_tabular import ROUND_COUNT, create_torch_learner, split_digits
 from tallynet.learning import Bridge
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.tally.codec import VectorCodec

@@ -14,10 +14,10 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from tallynet.protocol.environment import change_verifier
 from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.records import keyring
 from tallynet.protocol.records.signatures import verify_change
 from tallynet.simulation.node import Process
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -113,5 +113,5 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    with mock.patch.object(change_verifier, "verify_change", functools.cache(verify_change)):
+    with mock.patch.object(keyring, "verify_change", functools.cache(verify_change)):
         main()

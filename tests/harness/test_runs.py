@@ -1,5 +1,6 @@
 """The harness on real processes, and the workloads that it offers."""
 
+import importlib
 import json
 import subprocess
 import sys
@@ -28,6 +29,12 @@ def test_workload_has_valid_votes_and_faults(monkeypatch, name):
     assert ABSTAIN <= votes.min() < votes.max() < workload.class_count
     assert workload.get_submit_times(2).shape == (10,)
     assert all(0 <= peer < 10 for fault in workload.faults for peer in fault.peers)
+
+
+@pytest.mark.parametrize("path", sorted(ROOT.glob("benchmarks/*.py")), ids=lambda path: path.stem)
+def test_benchmark_can_be_imported(path):
+    """No other check notices when a name that it uses has moved."""
+    importlib.import_module(f"benchmarks.{path.stem}")
 
 
 def test_unknown_parameter_is_refused():
