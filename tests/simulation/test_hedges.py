@@ -4,6 +4,7 @@ import pytest
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
+from tallynet.protocol.messages.history import Decided
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.placement.delegation import iterate_delegates
@@ -112,6 +113,33 @@ def test_fourth_leader_waits_only_for_outbound_only_voters_that_run(first_lost_r
 
     assert set(final_round.counted) == set(range(PEER_COUNT)) - {lost_voter}
     assert not simulation.count_marks()[Mark.STRAGGLER_TIMEOUT_EXPIRED]
+
+
+def test_idle_voter_and_next_leader_pass_over_the_leaders_that_refuse_connections():
+    simulation = start_second_round()
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(LAST_VOTER)
+    stopped_voter = max(voter for voter in cell.voters if voter != LAST_VOTER)
+    stopped_peers = {stopped_voter, *cell.list_connected_leaders(epoch.height)}
+    admit_votes(simulation, set(range(LAST_VOTER)) - {stopped_voter})
+    simulation.stop_peers(list(stopped_peers))
+    simulation.scheduler.advance_time(2 * FIXED_RATES.dial_timeout_seconds + 1)
+    submit_votes(simulation, [LAST_VOTER])
+    final_round = simulation.wait_for_round(2, FIXED_RATES.ping_timeout_seconds)
+
+    assert set(final_round.counted) == set(range(PEER_COUNT)) - {stopped_voter}
+    assert not simulation.count_marks()[Mark.STRAGGLER_TIMEOUT_EXPIRED]
+
+
+def test_peer_passes_a_decision_on_before_it_applies_it():
+    simulation, final_rounds = start_second_round(), []
+    simulation.hooks.on_send.append(
+        lambda process, _, frame: final_rounds.extend(
+            process.peer.last_final_round for message in frame if isinstance(message, Decided)
+        )
+    )
+    run_round(simulation, range(PEER_COUNT))
+    assert set(final_rounds) == {1}
 
 
 def test_restarted_peer_is_ready_before_a_silent_peer_times_out():

@@ -1,12 +1,14 @@
 """Links on which the labels take longer than the failure detector's timeout."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.history import HistoryPage, HistoryRequest
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply
 from tallynet.protocol.roles.maintenance import catch_up
@@ -136,3 +138,16 @@ def test_adopted_proposal_is_sent_only_to_peers_that_lack_it(uninformed_count):
 
     assert count_marks(simulation, Mark.DECISION_ADOPTED) > 0
     assert receivers == uninformed_peers
+
+
+def test_warm_up_waits_longer_after_a_slow_proposal():
+    delays = []
+    for chunk_seconds in (0, 3):
+        simulation = start_slow_network(5, 0, chunk_seconds)
+        run_round(simulation, range(5))
+        counts, start_time = count_sent_messages(simulation), simulation.scheduler.now
+        simulation.wait_until(partial(counts.get, CellRequest), 60, "the cell's phase 1")
+        delays.append(simulation.scheduler.now - start_time)
+
+    timing = simulation.scenario.timing
+    assert delays[0] <= timing.warm_up_delay_seconds < timing.transfer_timeout_seconds < delays[1]
