@@ -39,6 +39,19 @@ def test_peers_that_reach_a_fifth_of_the_others_cause_no_abort(seed):
     assert list_abort_reasons(simulation) == []
 
 
+def test_backup_admits_the_voters_of_a_leader_that_reaches_too_few_holders():
+    simulation = start_network(15, FIXED_RATES)  # the quorum is 9
+    epoch = simulation.chain.epoch
+    leader, backup, *others = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    others.sort(key=lambda peer: peer != get_status(simulation, 0).proposer)
+    # The leader reaches the proposer and 5 others, so only 8 voters ask the backup by themselves.
+    blocked = PeerSet.from_indices([backup, *others[6:]])
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([leader]), blocked))
+
+    assert {backup, *others} <= run_round(simulation, range(15)).counted.keys()
+    assert list_abort_reasons(simulation) == []
+
+
 @pytest.mark.parametrize("fault", ["restart", "silent loss", "silent loss of the standby too"])
 def test_new_leader_waits_for_outbound_only_voters(fault):
     members = [build_member(index, accepts_inbound=index < 12) for index in range(20)]

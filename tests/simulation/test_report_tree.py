@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.reports import CellReport, CloseRequest, ClosingStage, InputLost
@@ -134,7 +135,8 @@ def test_copies_of_a_request_are_forwarded_once(simulation):
     height = simulation.chain.epoch.height
     request = CloseRequest(height, TOP_LEVEL - 1, cells, ClosingStage.OPEN, progress)
     message_counts = count_sent_messages(simulation)
-    for _ in range(5):
-        deliver_message(simulation, proposer, forwarder, request)
+    for index in [None, None, *cells]:  # a copy from another forwarder has only some of the cells
+        subset = cells if index is None else PeerSet.from_indices([index])
+        deliver_message(simulation, proposer, forwarder, replace(request, cells=subset))
     simulation.scheduler.advance_time(0.9)
     assert 0 < message_counts[CloseRequest] <= CELL_COUNT - 2  # one for each edge below it

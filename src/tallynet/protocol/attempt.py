@@ -309,6 +309,7 @@ class Attempt:
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
+            self.voter.add_active_leader(sender)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self.cell.voters)
 

@@ -174,6 +174,11 @@ class Timing:
         return self.abort_timeout_seconds / 2
 
     @property
+    def leader_abort_timeout_seconds(self) -> float:
+        """The same if the cell's holders are reachable: a backup leader may reach them too."""
+        return 2 * self.takeover_delay_seconds
+
+    @property
     def measurement_timeout_seconds(self) -> float:
         """How long the uplink meter waits for the replies of a sample."""
         return self.demand_lease_seconds

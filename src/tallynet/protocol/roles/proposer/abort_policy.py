@@ -68,13 +68,20 @@ class AbortPolicy:
             self.reset_timeout()
             return None
         timeout = self._timing.abort_timeout_seconds
+        if cause[0] is Mark.ABORTED_FOR_CELL and self._can_cells_commit(fleet):
+            timeout = self._timing.leader_abort_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
-        if cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
+        elif cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
             timeout = self._timing.cell_abort_timeout_seconds
         if self._is_stable(fleet.reachable, timeout):
             self._outbox.count_mark(cause[0])
             return Abort(cause[1])
         return None
+
+    def _can_cells_commit(self, fleet: FleetState) -> bool:
+        """Return whether the poll reaches a quorum of each blocked cell, unlike its leader."""
+        rules = (self._epoch.layout.cells[index].rule for index in self._supervisor.blocked_cells)
+        return all(rule.is_quorum(fleet.responders, unreachable=rule.members) for rule in rules)
 
     def _find_cause_to_renew(self, fleet: FleetState) -> tuple[Mark, str] | None:
         """Return why an attempt that is waiting for votes should be replaced by a new one."""

@@ -86,6 +86,10 @@ class Supervisor:
         return self._report.uplinks
 
     @property
+    def blocked_cells(self) -> PeerSet:
+        return self._report.blocked_cells & self._find_open_cells()
+
+    @property
     def is_voting(self) -> bool:
         return self._phase >= Phase.VOTING
 
@@ -181,7 +185,7 @@ class Supervisor:
     def find_abort_cause(self) -> tuple[Mark, str] | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""
         now, timing = self._clock.now, self._timing
-        if blocked_cells := self._report.blocked_cells & self._find_open_cells():
+        if blocked_cells := self.blocked_cells:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
             return Mark.ABORTED_FOR_CELL, reason
         reason, report_time = self._loss

@@ -67,6 +67,7 @@ class Voter:
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
         self._view_time = self._clock.now
+        self._active_leaders = NO_PEERS  # those that have reported the round's progress
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = read_saved_vote(disk, epoch.round_number)
@@ -118,6 +119,10 @@ class Voter:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now
 
+    def add_active_leader(self, leader: int) -> None:
+        """The first candidate that this peer reaches may itself reach too few holders."""
+        self._active_leaders |= PeerSet.from_indices([leader])
+
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
             # It lets the peer answer a repeated request without the closed set. No answer waits
@@ -161,14 +166,18 @@ class Voter:
         is_replaced = self._cell.get_first_leader(height) in self._absent
         wait_start = self._view_time if is_replaced and not self._is_answered else None
         leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
-        if leader is not None and self._retries.should_transmit(
-            None, leader, self._timing.admission_retry_delay_seconds
-        ):
-            self._outbox.send_message(
-                leader, AdmitRequest(height, vote_id, self._get_measured_uplink())
-            )
+        if leader is not None:
+            self._request_admission(None, leader, vote_id)
+        for other in () if self._is_answered else self._active_leaders - self._detector.suspected:
+            if other != leader:
+                self._request_admission(other, other, vote_id)
         if self._should_disperse and not self._is_answered:
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
+
+    def _request_admission(self, key: int | None, leader: int, vote_id: VoteId) -> None:
+        if self._retries.should_transmit(key, leader, self._timing.admission_retry_delay_seconds):
+            request = AdmitRequest(self._epoch.height, vote_id, self._get_measured_uplink())
+            self._outbox.send_message(leader, request)
 
     def _is_request_suspended(self) -> bool:
         """An answered voter asks again only rarely, in case no other peer wakes a new leader."""

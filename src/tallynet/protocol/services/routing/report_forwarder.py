@@ -95,10 +95,8 @@ class ReportForwarder:
         self._requesters[node] = (sender, now + self._timing.max_request_gap_seconds)
         if (merged := self._reports.get((node, NO_PEERS))) is not None:
             self._answer_requester(node, merged, merged.state)
-        if not self._record_message(request):
-            return
         level, expiry = request.level - 1, now + self._timing.demand_lease_seconds
-        for group, cells in self._router.split_cells(level, request.cells):
+        for group, cells in self._router.split_cells(level, self._select_new_cells(request)):
             key = (CloseRequest, (level, group))
             delivery = _Delivery(replace(request, level=level, cells=cells), now, expiry)
             self._deliveries[key] = delivery
@@ -115,7 +113,7 @@ class ReportForwarder:
             self._advance_delivery(key)
 
     def handle_refusal(self, refusal: RouteRefused) -> None:
-        if not self._record_message(refusal):
+        if not (refusal := replace(refusal, cells=self._select_new_cells(refusal))).cells:
             return
         if refusal.proposer is not None:
             self._router.send_to_reporters(replace(refusal, level=refusal.level - 1))
@@ -131,17 +129,20 @@ class ReportForwarder:
         for delivery_key in list(self._deliveries):
             self._advance_delivery(delivery_key)
 
-    def _record_message(self, message: CloseRequest | RouteRefused) -> bool:
-        """Return False for a copy of a recent message.
+    def _select_new_cells(self, message: CloseRequest | RouteRefused) -> PeerSet:
+        """Return the cells of `message` for which no copy has arrived recently.
 
         Where peers disagree about who serves a node, copies would multiply at each level.
         """
         now, lifetime = self._clock.now, self._timing.retry_delay_seconds / 2
         self._recent = [item for item in self._recent if now < item[1] + lifetime]
-        message = replace(message, chain_tag=0)  # a message to this peer itself has no tag
-        if is_new := all(message != recent for recent, _ in self._recent):
+        cells = message.cells
+        for recent, _ in self._recent:  # a message to this peer itself has no tag
+            if recent == replace(message, cells=recent.cells, chain_tag=recent.chain_tag):
+                cells -= recent.cells
+        if cells:
             self._recent.append((message, now))
-        return is_new
+        return cells
 
     def _get_node(self, level: int, cells: PeerSet) -> _Node:
         return level, self._router.get_group(level, cells.get_lowest())
