@@ -7,7 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from tallynet.runtime import path_monitor
+from tallynet.runtime import path_monitor, transport
 from tallynet.runtime.hosts import is_local_address
 from tests.operations.instrumentation import drop_inbound_packets
 from tests.runtime.support import (
@@ -124,3 +124,23 @@ async def test_stalled_connection_stays_while_a_new_one_fails_too():
     assert set(probed_peers) == {0}
     assert phone.transport.counters.handshakes == 2
     assert not phone.failures + phone.reconnections
+
+
+@needs_linux
+@run_async
+async def test_peer_without_a_monitor_redials_when_it_sends_on_a_stalled_connection(monkeypatch):
+    monkeypatch.setattr(transport, "STALLED_TIMEOUT_COUNT", 0)
+    network = create_network(2)
+    receiver = await start_endpoint(network, 0)
+    sender = await start_endpoint(
+        network, 1, path_check_seconds=0.02, unacknowledged_timeout_seconds=1_000
+    )
+    await exchange_frame(sender, receiver)
+    (connection,) = sender.transport._list_connections()
+    break_connections(receiver)
+    sender.transport.send_frame(0, b"x")
+    await wait_until(lambda: connection.read_tcp_state().timeout_count > 0)
+
+    await exchange_frame(sender, receiver)
+    assert sender.reconnections == [0]
+    assert not sender.failures

@@ -176,3 +176,15 @@ def test_idle_connections_above_the_limit_are_closed():
     scheduler.advance_time(10)
     transports[0].reset_counters()
     assert transports[0].peak_connection_count == LIMITS.link_count
+
+
+def test_frame_for_a_stalled_connection_replaces_it():
+    scheduler, (sender, _), recorders = build_network([MEGABYTE_LINK] * 2)
+    sender.is_silent = True
+    sender.send_frame(1, build_frame(0, 10, scheduler.now))
+    scheduler.advance_time(8)  # the next retransmission would be after the timeout
+    sender.is_silent = False
+    sender.send_frame(1, build_frame(1, 10, scheduler.now))
+    scheduler.advance_time(1)
+    assert [height for _, height in recorders[1].frames] == [1]
+    assert (recorders[0].failure_times, recorders[0].reconnections) == ([], [1])

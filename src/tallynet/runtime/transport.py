@@ -28,7 +28,7 @@ from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusi
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
-from tallynet.runtime.path_monitor import PathMonitor
+from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
 
 LISTEN_BACKLOG = 1_024
@@ -177,7 +177,10 @@ class Transport:
             self._monitor.extend_checks()
         self._unsent_bytes_bound += len(frame) + LENGTH_BYTES + TAG_BYTES
         link = self._links.get(peer) or self._ensure_link(peer)
-        link.last_use_time = time.monotonic()
+        now = time.monotonic()
+        if self._monitor is None and now >= link.last_use_time + self.limits.path_check_seconds:
+            self._replace_stalled_connection(link)
+        link.last_use_time = now
         self.counters.sent_frames += 1
         sender = link.established[0] if link.established else None
         free_bytes = self.limits.queued_bytes_per_peer - link.count_unsent_bytes()
@@ -332,15 +335,27 @@ class Transport:
             return False
         return True
 
+    def _replace_stalled_connection(self, link: _Link) -> None:
+        """After a partition, a dial succeeds within a second, and TCP's backoff takes up to 6."""
+        if (
+            link.established
+            and link.established[0].read_tcp_state().timeout_count > STALLED_TIMEOUT_COUNT
+            and self._find_dialable_member(link.peer) is not None
+        ):
+            log_info("connection_failed", remote=link.peer, reason="retransmissions are unanswered")
+            self._redial_link(link)
+
     def _replace_connections(self, connections: list[Connection], reason: str) -> None:
-        """The new link ids make the remote sides replace them too."""
         log_warning("connections_replaced", count=len(connections), reason=reason)
         for peer in {connection.peer for connection in connections}:
-            link = self._links[peer]
-            self._abort_established(link)
-            link.link_id, link.has_lost_frames = self._generate_link_id(), True
-            self._start_dial(link)
-            self._advance_link(link)
+            self._redial_link(self._links[peer])
+
+    def _redial_link(self, link: _Link) -> None:
+        """The new link id makes the remote side replace its connection too."""
+        self._abort_established(link)
+        link.link_id, link.has_lost_frames = self._generate_link_id(), True
+        self._start_dial(link)
+        self._advance_link(link)
 
     def _fail_largest_buffers(
         self, count_bytes: Callable[[_Link], int], limit_bytes: int, buffer_name: str

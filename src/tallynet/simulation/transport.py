@@ -46,6 +46,7 @@ class _Socket:
     # The frames that wait for the handshake, or for a retransmission to succeed.
     backlog: list[Frame] | None = field(default_factory=list)
     in_transit: FramesInTransit = field(default_factory=FramesInTransit)
+    timeout_count: int = 0  # of consecutive retransmissions
     written_bytes: int = 0
     delivered_bytes: int = 0
     use_time: float = 0.0
@@ -100,6 +101,10 @@ class Transport:
         return socket
 
     def send_frame(self, peer: int, frame: Frame) -> None:
+        socket = self._sockets.get(peer)
+        is_stalled = socket is not None and socket.timeout_count > STALLED_TIMEOUT_COUNT
+        if is_stalled and self._accepts_inbound and self.process and self.process.can_dial(peer):
+            self._redial_peer(self._network.transports[peer])
         if (socket := self.connect_peer(peer)) is None:
             self._scheduler.call_later(0, self._network.report_failure, self.process, peer)
         elif not socket.in_transit.contains_frame(frame.data, lambda: socket.delivered_bytes):
@@ -203,7 +208,7 @@ class Transport:
     # Frames
 
     def _send_backlog(self, socket: _Socket) -> None:
-        frames, socket.backlog = socket.backlog or [], None
+        frames, socket.backlog, socket.timeout_count = socket.backlog or [], None, 0
         for frame in sorted(frames, key=lambda frame: frame.send_time):
             self._transmit_frame(socket, frame)
 
@@ -308,6 +313,7 @@ class Transport:
         self.traffic[type_name, "packets out"] += 1
 
     def _schedule_retransmission(self, socket: _Socket, count: int, deadline: float) -> None:
+        socket.timeout_count = count
         delay = (self._compute_round_trip(socket) + MIN_RETRANSMISSION_SECONDS) * 2**count
         if count >= STALLED_TIMEOUT_COUNT and not self._accepts_inbound:  # see `PathMonitor`
             delay = LIMITS.path_check_seconds
@@ -333,8 +339,11 @@ class Transport:
         for socket in list(self._sockets.values()):
             is_idle = now > socket.use_time + RECENT_ACKNOWLEDGEMENT_SECONDS
             if socket.remote is not None and (is_idle or socket.backlog):
-                deadline = now + LIMITS.connect_timeout_seconds
-                self._send_syn(self._replace_socket(socket.peer), deadline)
+                self._redial_peer(socket.peer)
+
+    def _redial_peer(self, remote: "Transport") -> None:
+        deadline = self._scheduler.now + LIMITS.connect_timeout_seconds
+        self._send_syn(self._replace_socket(remote), deadline)
 
     def _fail_socket(self, socket: _Socket, is_refused: bool = False) -> None:
         if socket.is_open:
