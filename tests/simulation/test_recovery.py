@@ -1,14 +1,17 @@
 """After a mass dropout or a partition, each missing piece is recreated once, and early."""
 
 import itertools
+from collections import Counter
 
 import pytest
 
-from tallynet.consensus.messages import Accept
+from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.relay import RelayRequest
-from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.messages.cell_log import CellRequest
+from tallynet.protocol.messages.dispersal import AdmitRequest, CellView, DispersalRequest, Upload
+from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
+from tallynet.protocol.messages.reports import CellReport, InputLost
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
@@ -17,15 +20,19 @@ from tallynet.protocol.messages.tallying import (
     TaskResult,
 )
 from tallynet.protocol.placement import delegation
+from tallynet.protocol.services.routing import chunked_request, relay
 from tallynet.protocol.services.tallying import reconstruction
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
     deliver_message,
+    list_abort_reasons,
     run_round,
     start_network,
+    submit_votes,
 )
 
 PEER_COUNT = 24
@@ -66,8 +73,9 @@ def test_suspicion_from_before_a_heal_causes_no_rebuild():
         simulation.nodes[holder].process.report_failure(voter)
     simulation.network.remove_cut(cut)
     restore_requests = record_messages(simulation, RestoreRequest)
+    admit_votes(simulation, [holder])
 
-    assert len(run_round(simulation, [holder, cell.holders[-1]]).counted) == PEER_COUNT
+    assert len(run_round(simulation, cell.holders[-1:]).counted) == PEER_COUNT
     assert any(sender == holder for sender, _, _ in restore_requests)
     assert simulation.count_marks()[Mark.VOTE_REBUILT] == 0
 
@@ -151,18 +159,147 @@ def test_later_candidate_replaces_the_silent_leaders_of_a_closed_cell_by_itself(
     assert successor in {sender for sender, _, _ in reports}
 
 
-def test_proposal_after_a_heal_is_sent_in_one_ballot():
+@pytest.mark.parametrize("minority_percent", [30, 50])
+def test_proposal_after_a_heal_is_sent_in_one_ballot(minority_percent):
     simulation = start_network(2 * PEER_COUNT, FIXED_RATES, holders_per_cell=PEER_COUNT)
     simulation.network.lost_types.add(TaskResult)
     admit_votes(simulation, simulation.nodes)
-    proposer, backup = itertools.islice(simulation.chain.epoch.layout.iterate_proposers(2), 2)
-    others = [peer for peer in simulation.nodes if peer not in (proposer, backup)]
-    cut = simulation.cut_off_peers([backup, *others[::2]])
-    simulation.network.lost_types.clear()
+    layout = simulation.chain.epoch.layout
+    proposer, backup = itertools.islice(layout.iterate_proposers(2), 2)
+    others = [peer for peer in layout.ranked if peer not in (proposer, backup)]
+    if minority_percent == 50:
+        cut = simulation.cut_off_peers([backup, *others[::2]])
+        simulation.network.lost_types.clear()
+    else:
+        cut = simulation.cut_off_peers([backup, *others[: len(others) * minority_percent // 100]])
     simulation.scheduler.advance_time(20)
     requests = record_messages(simulation, RelayRequest)
     simulation.network.remove_cut(cut)
+    if simulation.network.lost_types:
+        simulation.scheduler.advance_time(10)
+        simulation.network.lost_types.clear()
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
 
     accepts = [item.request for _, _, item in requests if isinstance(item.request, Accept)]
     assert len({accept.ballot for accept in accepts}) == 1
+
+
+def test_loss_that_is_reported_only_briefly_causes_no_abort():
+    simulation, cell, voters = start_voting()
+    admit_votes(simulation, voters)
+    proposer = next(simulation.chain.epoch.layout.iterate_proposers(2))
+    for _ in range(2):
+        deliver_message(simulation, cell.holders[0], proposer, InputLost(2, 1, 0, voters[0]))
+        simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds + 1)
+    simulation.scheduler.advance_time(10)
+
+    assert list_abort_reasons(simulation) == []
+
+
+def test_leader_without_a_majority_redirects_no_fragment():
+    simulation, cell, _ = start_voting()
+    leader = next(cell.iterate_leaders(2))
+    side = [leader, *[peer for peer in cell.holders if peer != leader][: PEER_COUNT // 2 - 1]]
+    simulation.stop_peers(set(cell.voters) - set(side))
+    simulation.scheduler.advance_time(1)
+    requests = record_messages(simulation, DispersalRequest)
+    submit_votes(simulation, side)
+    simulation.scheduler.advance_time(10)
+
+    assert requests == []
+
+
+def test_preempted_leader_sends_its_view_again():
+    simulation, cell, voters = start_voting()
+    leader, rival = itertools.islice(cell.iterate_leaders(2), 2)
+    absent, holder, *others = (voter for voter in voters if voter not in (leader, rival))
+    simulation.stop_peers([absent])
+    admit_votes(simulation, others)
+    simulation.scheduler.advance_time(3)
+    prepare = CellRequest(2, Prepare(Ballot(100, rival, 0), (NO_BALLOT, 0)))
+    for peer in (holder, *others):
+        deliver_message(simulation, rival, peer, prepare)
+    views = record_messages(simulation, CellView)
+    admit_votes(simulation, [holder])
+    admit_votes(simulation, [rival])
+
+    assert any(peer == holder and view.absent for _, peer, view in views)
+
+
+def test_second_upload_skips_a_delegate_that_is_silent_too():
+    members = [build_member(index, 256 if index < 4 else 1_000) for index in range(PEER_COUNT)]
+    simulation, cell, _ = start_voting(members)
+    delegates = delegation.iterate_delegates(simulation.chain.epoch.layout, cell, 2, 0)
+    first, second, third = itertools.islice(delegates, 3)
+    simulation.network.lost_types |= {AdmitRequest}  # so the leader reports no absent peer
+    simulation.cut_off_peers([first, second])
+    uploads = record_messages(simulation, Upload)
+    submit_votes(simulation, [0])
+    simulation.scheduler.advance_time(15)
+
+    assert [destination for _, destination, _ in uploads] == [first, third]
+
+
+def test_large_rebuilds_are_spread_over_the_holders():
+    members = [build_member(index, 5_000 if index % 4 == 0 else 1_000) for index in range(48)]
+    simulation, cell, voters = start_voting(members)
+    admit_votes(simulation, voters)
+    fetches = record_messages(simulation, FragmentsRequest)
+    simulation.stop_peers(cell.holders[0:12:2] + cell.holders[20:40:2])
+    simulation.scheduler.advance_time(5)
+
+    rebuilds = {(sender, request.voter) for sender, _, request in fetches}
+    assert len(rebuilds) == 16
+    assert max(Counter(sender for sender, _ in rebuilds).values()) <= 2
+
+
+def start_network_with_chunks(chunk_seconds=0.0):
+    """A proposal has about 8 chunks."""
+    return start_network(40, FIXED_RATES, 0, chunk_seconds, relay_chunk_bytes=16, relay_fanout=3)
+
+
+def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
+    simulation = start_network_with_chunks()
+    layout = simulation.chain.epoch.layout
+    node = layout.get_child_nodes(0)[0]
+    _, standby = itertools.islice(layout.iterate_node_candidates(node), 2)
+    requests = record_messages(simulation, RelayRequest)
+    simulation.network.lost_types.add(RelayReply)
+    admit_votes(simulation, simulation.nodes)
+    simulation.scheduler.advance_time(2)
+    chunks = record_messages(simulation, RelayChunk)
+    *_, request = (item for _, _, item in requests if item.node == node)
+    deliver_message(simulation, layout.ranked[0], standby, request)
+    simulation.scheduler.advance_time(0.1)
+
+    nodes = {chunk.node for sender, _, chunk in chunks if sender == standby}
+    assert nodes >= set(layout.get_child_nodes(node)) - {layout.get_node(standby)}
+
+
+def test_large_proposal_goes_to_a_spare_and_not_to_the_standby(monkeypatch):
+    monkeypatch.setattr(relay, "LARGE_CHUNK_COUNT", 0, raising=False)
+    simulation = start_network_with_chunks()
+    layout = simulation.chain.epoch.layout
+    node = layout.get_child_nodes(0)[0]
+    owner, standby, spare = itertools.islice(layout.iterate_node_candidates(node), 3)
+    simulation.stop_peers([owner])
+    chunks = record_messages(simulation, RelayChunk)
+    run_round(simulation, set(simulation.nodes) - {owner})
+
+    assert {peer for _, peer, chunk in chunks if chunk.node == node} == {spare} != {standby}
+
+
+def test_backup_starts_no_ballot_while_large_labels_spread(monkeypatch):
+    monkeypatch.setattr(chunked_request, "CHUNKS_PER_TIMEOUT", 1)
+    simulation = start_network_with_chunks(chunk_seconds=0.3)
+    proposer, backup = itertools.islice(simulation.chain.epoch.layout.iterate_proposers(2), 2)
+    process, requests = simulation.nodes[backup].process, record_messages(simulation, RelayRequest)
+    submit_votes(simulation, simulation.nodes)
+    simulation.wait_until(process.peer._attempt.relay.has_proposal, 10, "the proposal")
+    simulation.network.cuts.append(Cut(*(PeerSet.from_indices([p]) for p in (proposer, backup))))
+    process.report_failure(proposer)
+    report = CellReport(2, level=1, cells=PeerSet.from_indices([0]), is_voting=True)
+    deliver_message(simulation, backup, backup, report)
+    simulation.scheduler.advance_time(2)
+
+    assert {item.request.ballot.peer for _, _, item in requests} == {proposer}

@@ -19,7 +19,7 @@ from tallynet.protocol.services.tallying.height_states import HeightState
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 # With more holders absent, the cell may be in a minority. The proposer then decides what is redone.
-MAX_ABSENT_PERCENT = 35
+MAX_ABSENT_PERCENT = 40
 # A standby probes only if it lacks at most this share of its slice; otherwise it saves no time.
 MAX_GAP_PERCENT = 25
 

@@ -208,7 +208,9 @@ class CellLeader:
         if is_closed:
             return
         self._log.check_timeouts()
-        if (proposed := self._log.proposed) is not None:
+        if (proposed := self._log.proposed) is None or self._log.is_blocked:
+            self._presence.expire_views()
+        if proposed is not None and not self._log.is_blocked:
             self._tracker.request_missing_fragments(proposed.admissions)
             self._migrations.request_votes(proposed.admissions)
             self._propose_entry()

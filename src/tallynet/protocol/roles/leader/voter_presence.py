@@ -71,6 +71,10 @@ class VoterPresence:
                 peers = [peer for peer in (*leaders, delegates.get(voter, voter)) if peer in lost]
                 self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
 
+    def expire_views(self) -> None:
+        """Send each view again with the next batch: another leader may have replaced it."""
+        self._views = {peer: (absent, -1) for peer, (absent, _) in self._views.items()}
+
     def report_unreachable_voters(self) -> PeerSet:
         unreachable = self._cell.voters & self._detector.suspected
         self._absence_times |= dict.fromkeys(unreachable, self._clock.now)

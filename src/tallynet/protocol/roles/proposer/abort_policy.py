@@ -73,7 +73,10 @@ class AbortPolicy:
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
             timeout = self._timing.cell_abort_timeout_seconds
-        if self._is_stable(fleet.reachable, timeout):
+        is_due = self._is_stable(fleet.reachable, timeout)
+        if cause[0] is Mark.ABORTED_FOR_LOST_VOTE:  # a report outlasts a loss that a heal has ended
+            is_due &= self._supervisor.loss_time >= self._stable_time + timeout
+        if is_due:
             self._outbox.count_mark(cause[0])
             return Abort(cause[1])
         return None

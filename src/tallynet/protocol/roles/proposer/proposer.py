@@ -38,9 +38,12 @@ from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
+from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
+
+HEAL_PERCENT = 10  # of the registered peers; fewer return in every round of a live fleet
 
 
 class Proposer:
@@ -122,8 +125,16 @@ class Proposer:
                 fleet = self._describe_fleet(leader, leader.promised.members)
                 self._changes.answer_removals(fleet, self._child_level)
             self._propose_decision(leader)
+        if self._is_proposal_spreading():
+            return
         if self._needs_poll() and self._clock.check_deadline(self._ballots.start_time):
             self._start_poll()
+
+    def _is_proposal_spreading(self) -> bool:
+        """The sender of large labels answers pings late, and a new ballot would waste them."""
+        timing, relay = self._timing, self._relay
+        seconds = compute_chunk_wait(timing.predecessor_timeout_seconds, relay.tail_count)
+        return relay.delivery_seconds < min(seconds, timing.transfer_timeout_seconds)
 
     def _renew_ballot(self) -> None:
         """Repeat phase 1 after a partition, in which the other side has started higher ballots.
@@ -151,6 +162,10 @@ class Proposer:
         is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
+        # The peers that a heal brings back may have promised a higher ballot.
+        returned_percent = 100 * self.supervisor.returned_count / len(self._epoch.registry.members)
+        if poll_age >= self._timing.retry_delay_seconds:
+            is_due |= returned_percent >= HEAL_PERCENT
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.

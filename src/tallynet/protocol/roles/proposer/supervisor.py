@@ -120,6 +120,11 @@ class Supervisor:
         return self._clock.now > deadline and not self._is_quorum_stable
 
     @property
+    def loss_time(self) -> float:
+        """When a vote or a closed set was last reported as lost."""
+        return self._loss[1]
+
+    @property
     def returned_count(self) -> int:
         return len(self._report.returned)
 

@@ -73,6 +73,11 @@ class Uploader:
         if delegate == self._delegate:
             return
         if self._delegate is not None:  # it may not have received the vote
+            # After a mass dropout, the next candidate has often been silent for seconds too.
+            delegate = self._detector.select_peer(
+                self._iterate_delegates(is_small), self._upload_time
+            )
+            assert delegate is not None
             self._bases.remove_base((self._index, self._delegate))
         self._delegate = delegate
         upload = Upload(self._height, vote_id, slices)

@@ -33,6 +33,8 @@ POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if 
 # A node that is still receiving chunks says so at this interval. Its parent's pings wait behind
 # them, so the parent would otherwise suspect it, or send the chunks again.
 PROGRESS_REPLY_DELAY_SECONDS = 1.0
+# With more chunks, a standby that serves two nodes is slower than a spare that must connect first.
+LARGE_CHUNK_COUNT = 24
 
 
 @dataclass
@@ -289,7 +291,9 @@ class Relay:
             poll_number,
         )
         if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
-            broadcast.chunks, broadcast.withheld_nodes = accepted_chunks, set(pending_nodes)
+            broadcast.chunks = accepted_chunks
+            if self._acceptor.state.log.ballot != chunks.head.ballot:  # else it is a substitute
+                broadcast.withheld_nodes = set(pending_nodes)
         broadcast.shared_suspicions = suspicions
         broadcast.start_time = self._clock.now
         if not broadcast.chunks.is_complete:
@@ -368,6 +372,9 @@ class Relay:
         candidates = layout.iterate_node_candidates(child)
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
             return self._detector.select_peer(itertools.chain([server], candidates))
+        if broadcast.chunks.tail_count > LARGE_CHUNK_COUNT:  # the spare comes before the standby
+            first = list(itertools.islice(candidates, 3))
+            candidates = itertools.chain(first[:1], first[:0:-1], candidates)
         is_urgent = broadcast.node == ROOT_NODE or (
             broadcast.is_accept and broadcast.chunks.tail_count <= CHEAP_CHUNK_COUNT
         )

@@ -208,11 +208,15 @@ class FragmentReconstruction:
     def _iterate_sources(self, cell: Cell, voter: int, vote_id: VoteId) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
-        delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
-        candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
-        holders = (peer for peer in candidates if peer not in self._refusers)
         is_small = self._store.estimate_fragment_bytes(voter, vote_id) <= MAX_BATCHED_SLICE_BYTES
         has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)
+        delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
+        if not is_small:  # consecutive offsets spread the rebuilds evenly
+            offset = len(cell.voters & PeerSet.from_range(0, voter))
+            first = itertools.islice(delegates, needs_delegate(member, cell))
+            delegates = itertools.chain(first, cell.iterate_holders(offset))
+        candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
+        holders = (peer for peer in candidates if peer not in self._refusers)
         # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
         is_current = epoch.height == self._store.current_height
         # A slow voter needs seconds for the handshakes and slices that a mass dropout asks of it.

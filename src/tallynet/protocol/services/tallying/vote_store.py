@@ -241,10 +241,7 @@ class VoteStore:
         current = self._history.epoch
         if self.epoch.height < current.height and peer not in current.layout.reachable:
             return True
-        timeout = self._timing.ping_timeout_seconds
-        if self.allows_hedges:
-            timeout = self._detector.hedge_timeout_seconds
-        return self._clock.check_deadline(wait_start + timeout)
+        return self._clock.check_deadline(wait_start + self._timing.ping_timeout_seconds)
 
     def _create_fetch(self, cell: Cell) -> Fetch:
         height = self.epoch.height
