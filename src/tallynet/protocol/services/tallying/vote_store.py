@@ -59,7 +59,7 @@ class VoteStore:
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
         self._unsaved: list[Fragment] = []
-        self._closed_sets: dict[int, Admissions] = {}
+        self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
         self._fetches = Fetches()
         self._report_time = self._clock.now  # the earliest for the next report of a loss
 
@@ -157,12 +157,12 @@ class VoteStore:
         return cell
 
     def get_closed_set(self, cell_index: int) -> Admissions | None:
-        if cell_index not in self._closed_sets:
+        if cell_index not in self._closed_sets and cell_index < len(self.epoch.layout.cells):
             closed_set = self._read_closed_set(cell_index)
-            if closed_set is None or self._contradicts_decision(cell_index, closed_set):
-                return None
+            if closed_set is not None and self._contradicts_decision(cell_index, closed_set):
+                closed_set = None
             self._closed_sets[cell_index] = closed_set
-        return self._closed_sets[cell_index]
+        return self._closed_sets.get(cell_index)
 
     def add_closed_set(self, cell_index: int, closed_set: Admissions) -> None:
         if self.get_closed_set(cell_index) is None:
@@ -257,7 +257,7 @@ class VoteStore:
         cells = self.epoch.layout.cells
         if (row := self._disk.read_row(self._build_key(cell_index))) is not None:
             return decode_value(row, Admissions)
-        if self.epoch.round_number < self._history.first_retained_round and cell_index < len(cells):
+        if self.epoch.round_number < self._history.first_retained_round:
             return read_archived_set(self._disk, self.epoch.height, cells[cell_index])
         return None
 
