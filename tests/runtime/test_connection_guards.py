@@ -258,6 +258,22 @@ async def test_invalid_record_closes_the_connection(caplog, data, expected_reaso
 
 
 @run_async
+async def test_frame_with_a_flipped_bit_is_not_delivered():
+    receiver, sender = await start_pair()
+    proxy = Proxy(receiver.members[0])
+    sender.members[0] = await proxy.start()
+    await exchange_frame(sender, receiver)
+    proxy.is_discarding, upload_count = True, len(proxy.uploads)
+    sender.transport.send_frame(0, bytes(100))
+    await wait_until(lambda: len(proxy.uploads) > upload_count)
+    record = bytearray(proxy.uploads[-1])
+    record[50] ^= 1
+    proxy.writers[0][1].write(record)
+    await wait_until(lambda: receiver.failures == [1])
+    assert len(receiver.frames) == 1
+
+
+@run_async
 async def test_oversized_frame_closes_the_connection(caplog, monkeypatch):
     monkeypatch.setattr(framing, "MAX_FRAME_BYTES", 100_000)  # the sender keeps the real limit
     receiver, sender = await start_pair()

@@ -66,6 +66,27 @@ def test_undecodable_slice_is_restored(corrupt_indices, is_voter_running):
     read_tally(simulation, holders[1], 1)
 
 
+def test_flipped_bit_in_the_parity_of_a_lost_slice_changes_no_tally():
+    simulation = start_network(len(PEERS))
+    cell = simulation.chain.epoch.layout.cells[0]
+    voter, parity_holder = cell.holders[-1], cell.holders[cell.slice_count]
+
+    def flip_bit(_, destination, frame):
+        for message in frame:
+            if destination == parity_holder and isinstance(message, StoreFragments):
+                ((*key, data),) = message.fragments
+                message.fragments[0] = Fragment(*key, bytes([data[0], data[1] ^ 1]) + data[2:])
+
+    simulation.hooks.on_send.insert(0, flip_bit)
+    admit_votes(simulation, [voter])
+    simulation.hooks.on_send.remove(flip_bit)
+    simulation.stop_peers([voter, cell.holders[0]])
+
+    assert voter in run_round(simulation, cell.holders[1:-1]).counted
+    assert simulation.count_marks()[Mark.VOTE_REBUILT]
+    assert not list_abort_reasons(simulation)
+
+
 @pytest.mark.parametrize("payload", [b"\xff" * 20, b"\0\0\0"])  # the latter decodes to abstentions
 def test_delegate_refuses_an_upload_that_is_not_the_vote(payload):
     members = [build_member(index, accepts_inbound=index > 0) for index in PEERS]

@@ -4,8 +4,9 @@ import pytest
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.interface import Table
+from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellRequest
+from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
@@ -253,6 +254,23 @@ def test_only_server_fetches_old_labels_from_outbound_only_peers():
 
     simulation.clients[0].read_round(1)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+
+def test_lost_labels_do_not_block_the_backfill_of_later_rounds():
+    simulation = start_network(3, FIXED_RATES, retained_round_count=1)
+    for _ in range(4):
+        run_round(simulation, range(3))
+
+    def lose_first_round(_, __, frame):
+        frame[:] = [m for m in frame if not (type(m) is LabelsReply and m.round_number == 1)]
+
+    simulation.hooks.on_send.insert(0, lose_first_round)
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    simulation.scheduler.advance_time(60)
+
+    assert simulation.nodes[0].storage.read_row(Key(Table.LABELS, 2))
+    assert get_status(simulation, 0).first_missing_round == 1
 
 
 def test_repair_reaches_old_rounds_while_rounds_are_fast():

@@ -73,6 +73,7 @@ class Repair:
         self._fragment_budget = RepairBudget(environment)
         self._label_budget = RepairBudget(environment)
         self._requested_round: int | None = None  # whose labels are being fetched
+        self._label_cursor = 1
         self._progress_time = self._clock.now  # of the handover from leaving peers
 
     @property
@@ -125,7 +126,12 @@ class Repair:
 
     def _backfill_labels(self) -> None:
         """Fetch the oldest first, so that each round can come as a delta."""
-        budget, round_number = self._label_budget, self._labels.find_missing_round()
+        budget = self._label_budget
+        if self._requested_round is not None and budget.is_transfer_overdue:
+            self._label_cursor = self._requested_round + 1  # a lost round must not block later ones
+            self._requested_round = None
+            budget.end_transfer()
+        round_number = self._select_label_round()
         if self._requested_round not in (None, round_number):
             self._requested_round = None
             self._disk.request_sync()
@@ -134,6 +140,16 @@ class Repair:
             self._requested_round = round_number
             self._labels.fetch_labels(round_number, TRANSFER_BYTES)
             budget.continue_transfer()
+
+    def _select_label_round(self) -> int | None:
+        """Return the next missing round from the cursor on, or else the first one."""
+        if (first_round := self._labels.find_missing_round()) is None:
+            return None
+        rounds = range(max(first_round, self._label_cursor), self._history.last_final_round + 1)
+        self._label_cursor = next(
+            (n for n in rounds if not self._labels.has_labels(n)), first_round
+        )
+        return self._label_cursor
 
     def _start_job(self, height: int) -> _Job:
         history = self._history
