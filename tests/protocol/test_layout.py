@@ -270,6 +270,22 @@ def test_delegates_are_fast_and_evenly_loaded():
     assert next(cell.iterate_leaders(2)) not in delegates.values()
 
 
+def test_only_the_voters_of_an_absent_or_leading_delegate_move():
+    registry = build_registry(1_000)
+    layout = build_layout(registry)
+    cell = layout.cells[0]
+    original = get_delegates(layout, cell, height=2)
+    absent = [cell.get_first_leader(2), *cell.holders[:3]]
+    layout = build_layout(registry, absent=absent, absent_at_rebalance=[])
+    cell = layout.cells[0]
+    delegates = get_delegates(layout, cell, height=2)
+
+    unavailable = {*absent, cell.get_first_leader(2)}
+    assert not unavailable.intersection(delegates.values())
+    assert all(delegates[v] == peer for v, peer in original.items() if peer not in unavailable)
+    assert max(Counter(delegates.values()).values()) <= max(Counter(original.values()).values()) + 1
+
+
 def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
     members = tuple(
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)

@@ -7,7 +7,9 @@ each holder one message for all of them. See journal/dispersal.md.
 
 import heapq
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -33,9 +35,18 @@ MAX_BATCHED_SLICE_BYTES = 1_000
 MAX_REPLICATED_VOTE_BYTES = 48_000
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
-# By placement and cell: the last height asked for, and its delegates. A placement of 40,000 peers
-# takes 0.9 MB, so the cache must not keep one alive.
-_assignments = WeakKeyDictionary[Placement, dict[int, tuple[int, Mapping[int, int]]]]()
+
+@dataclass
+class _Assignment:
+    height: int
+    original: Mapping[int, int]  # for the peers that were reachable at the last rebalance
+    cell: Cell | None = None
+    current: Mapping[int, int] = field(default_factory=dict)  # for `cell`
+
+
+# The last one by placement and cell index. A placement of 40,000 peers takes 0.9 MB, so the cache
+# must not keep one alive.
+_assignments = WeakKeyDictionary[Placement, dict[int, _Assignment]]()
 
 
 def is_worth_batching(slices: Sequence[bytes]) -> bool:
@@ -54,32 +65,52 @@ def is_replicated(slice_bytes: int, slice_count: int) -> bool:
 
 
 def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
-    """Return the first delegate of each voter that has one. It may not be a holder at `height`.
+    """Return the first delegate of each voter that has one.
 
     The assignment lasts as long as the placement and its leaders, and so do the connections.
     """
     by_cell = _assignments.setdefault(layout.placement, {})
     height -= height % HEIGHTS_PER_ROTATION
-    if cell.index not in by_cell or by_cell[cell.index][0] != height:
-        by_cell[cell.index] = height, assign_delegates(layout.placement, cell.index, height)
-    return by_cell[cell.index][1]
+    if (entry := by_cell.get(cell.index)) is None or entry.height != height:
+        entry = _Assignment(height, assign_delegates(layout.placement, cell.index, height))
+        by_cell[cell.index] = entry
+    if entry.cell is not cell:
+        entry.cell = cell
+        entry.current = _replace_delegates(entry.original, layout.placement, cell, height)
+    return entry.current
 
 
 def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> Iterator[int]:
     """Yield the holders in the order in which `voter` tries them as its delegate."""
-    if (
-        first := get_delegates(layout, cell, height).get(voter)
-    ) is not None and first in cell.rule.members:
+    if (first := get_delegates(layout, cell, height).get(voter)) is not None:
         yield first
     others = (holder for holder in cell.iterate_holders(voter) if holder != first)
     members = layout.placement.registry.members
+    leader = cell.get_first_leader(height)
     nearest = itertools.islice(others, STANDBY_CHOICE_COUNT)
-    yield from sorted(nearest, key=lambda holder: -_get_rate(members[holder]).bit_length())
+    yield from sorted(nearest, key=lambda h: (h == leader, -_get_rate(members[h]).bit_length()))
     yield from others
 
 
 def _get_rate(member: Member) -> int:
     return min(get_uplink_kbps(member), MAX_KBPS)  # no higher hint can be checked
+
+
+def _replace_delegates(
+    delegates: Mapping[int, int], placement: Placement, cell: Cell, height: int
+) -> Mapping[int, int]:
+    """Spread the voters of a delegate that now leads, or is no holder, over the other holders."""
+    leader, counts = cell.get_first_leader(height), Counter(delegates.values())
+    holders = [peer for peer in cell.holders if peer != leader] or [leader]
+    if not counts.keys() - holders:
+        return delegates
+    rates = {peer: _get_rate(placement.registry.members[peer]) for peer in holders}
+    replaced = dict(delegates)
+    for voter, delegate in delegates.items():
+        if delegate not in rates:
+            replaced[voter] = min(rates, key=lambda peer: (counts[peer] + 2) / rates[peer])
+            counts[replaced[voter]] += 1
+    return replaced
 
 
 def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapping[int, int]:
