@@ -13,6 +13,7 @@ from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import Placement
 from tallynet.protocol.placement.task_graph import Task, TaskGraph, TaskKind
 from tallynet.protocol.records.registry import Registry
+from tallynet.simulation.scenario import build_member
 
 DEFAULT_SETTINGS = Settings()
 UPLINKS_KBPS = [256] * 2 + [1_000] * 5 + [5_000] * 3
@@ -284,6 +285,18 @@ def test_only_the_voters_of_an_absent_or_leading_delegate_move():
     assert not unavailable.intersection(delegates.values())
     assert all(delegates[v] == peer for v, peer in original.items() if peer not in unavailable)
     assert max(Counter(delegates.values()).values()) <= max(Counter(original.values()).values()) + 1
+
+
+def test_fast_spares_replace_absent_workers_where_fast_inbound_peers_are_scarce():
+    rates = [5_000] * 110 + [1_000] * 290
+    members = [Member(i, b"", "", 0, rate) for i, rate in enumerate(rates)]
+    members += [build_member(i, accepts_inbound=False) for i in range(400, 1_000)]
+    registry = Registry(tuple(members))
+    absent = build_layout(registry).ranked[:5]
+    layout = build_layout(registry, absent)
+
+    workers = layout.ranked[: layout.placement.worker_count]
+    assert {registry.members[peer].uplink_kbps for peer in workers} == {5_000}
 
 
 def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():

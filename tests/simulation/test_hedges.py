@@ -7,6 +7,7 @@ from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFr
 from tallynet.protocol.messages.history import Decided
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.monitoring import Heartbeat
+from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.placement.delegation import iterate_delegates
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -14,6 +15,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
+    list_running_peers,
     run_round,
     start_network,
     start_peers,
@@ -195,6 +197,30 @@ def test_fragments_are_sent_again_on_connections_that_fail_at_their_first_use():
 
     assert not stale_peers
     assert simulation.scheduler.now - start_time < FIXED_RATES.receipt_timeout_seconds
+
+
+def test_fast_standby_counts_beside_a_slow_executor():
+    members = [
+        build_member(i, uplink_kbps=5_000 if i < 9 else 1_000, accepts_inbound=i < 24)
+        for i in range(PEER_COUNT)
+    ]
+    simulation = start_network(members, FIXED_RATES)
+    simulation.stop_peers(simulation.chain.epoch.layout.cells[0].holders[:1])
+    voters = list_running_peers(simulation)
+    run_round(simulation, voters)
+    executor = simulation.chain.epoch.layout.cells[0].holders[0]
+    assert members[executor].uplink_kbps == 1_000
+    admit_votes(simulation, voters[:-4])
+    simulation.scheduler.advance_time(5)
+    senders = []
+    simulation.hooks.on_send.append(
+        lambda process, _, frame: senders.extend(
+            process.index for m in frame if type(m) is TaskResult and m.edge.start == 0
+        )
+    )
+    run_round(simulation, voters[-4:])
+
+    assert {members[peer].uplink_kbps for peer in senders} == {1_000, 5_000}
 
 
 def test_round_without_faults_has_no_hedge():

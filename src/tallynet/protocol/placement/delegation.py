@@ -59,6 +59,10 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (has_low_bandwidth(member) or not member.accepts_inbound)
 
 
+def is_much_faster(member: Member, other: Member) -> bool:
+    return _get_rate(member) >= 2 * _get_rate(other)
+
+
 def is_replicated(slice_bytes: int, slice_count: int) -> bool:
     """Return whether a vote with slices of this size is small enough for standbys to get them."""
     return slice_bytes * slice_count <= MAX_REPLICATED_VOTE_BYTES

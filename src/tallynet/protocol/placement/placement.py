@@ -32,6 +32,7 @@ LARGE_NETWORK_HOLDER_COUNT = 4_000
 HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for extra work
 MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of the labels
 PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
+SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
 NO_POSITION = -1
 
 Indices = NDArray[np.int32]
@@ -114,10 +115,7 @@ class Placement:
         minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
         self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[self.ranked])
         self.relay_count = (len(peers) - 1) // self.relay_fanout
-        self.worker_count = max(
-            self.cell_count * (self.high_bandwidth_count - self.leader_count),
-            min(self.relay_count + PROPOSER_COUNT, len(holders)),
-        )
+        self.worker_count = min(self._count_workers(uplink_bits[self.ranked]), len(holders))
         # A proposer sends as many copies of the labels as a relay, so the last workers are the
         # fastest of those that do not relay.
         free_workers = self.ranked[self.relay_count : self.worker_count]
@@ -140,6 +138,15 @@ class Placement:
         return np.concatenate(
             [by_position[:start], by_position[stop:], by_position[start:stop]], axis=None
         )
+
+    def _count_workers(self, ranked_uplink_bits: NDArray[np.int32]) -> int:
+        """Return the high-bandwidth holders, less up to a quarter so that fast spares remain."""
+        preferred_count = self.cell_count * (self.high_bandwidth_count - self.leader_count)
+        sender_count = self.relay_count + PROPOSER_COUNT
+        slowest_bits = _accumulate_slowest(ranked_uplink_bits)
+        fast_count = int(np.count_nonzero(slowest_bits >= slowest_bits[:sender_count][-1]))
+        fast_count -= sender_count * SPARE_PERCENT // 100
+        return max(min(preferred_count, fast_count), 3 * preferred_count // 4, sender_count)
 
     def _count_slices(self, ascending_ranks: NDArray[np.int16]) -> int:
         """Return half of the holders, or fewer if a vote could not survive the tolerated loss.
@@ -173,12 +180,17 @@ def _count_holder_candidates(inbound_count: int, fast_count: int) -> int:
     return max(1, min(minimum, inbound_count), fast_count)
 
 
+def _accumulate_slowest(uplink_bits: NDArray[np.int32]) -> NDArray[np.int32]:
+    return np.minimum.accumulate(np.minimum(uplink_bits, MAX_KBPS.bit_length()))
+
+
 def _select_fanout(minimum: int, ranked_uplink_bits: NDArray[np.int32]) -> int:
-    """Return the fan-out with which the slowest relay or proposer is done first."""
-    slowest_bits = np.minimum.accumulate(np.minimum(ranked_uplink_bits, MAX_KBPS.bit_length()))
+    """Return the fan-out with which the slowest relay, proposer or spare is done first."""
+    slowest_bits = _accumulate_slowest(ranked_uplink_bits)
 
     def compute_duration(fanout: int) -> float:
         sender_count = (len(slowest_bits) - 1) // fanout + PROPOSER_COUNT
+        sender_count += sender_count * SPARE_PERCENT // 100
         return math.ldexp(fanout, -int(slowest_bits[:sender_count][-1]))
 
     return min(range(minimum, MAX_FANOUT_FACTOR * minimum + 1), key=compute_duration)

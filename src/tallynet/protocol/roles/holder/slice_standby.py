@@ -2,8 +2,8 @@
 
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
-other one, and counts the slice too if that one is overdue. For large votes the links have no spare
-capacity, so the standby does nothing. See journal/hedges.md.
+other one, and counts the slice too if that one is overdue or much slower. For large votes the links
+have no spare capacity, so the standby does nothing. See journal/hedges.md.
 """
 
 import math
@@ -13,6 +13,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.placement.delegation import is_much_faster
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -76,7 +77,7 @@ class SliceStandby:
                 continue
             self._fill_gaps(slice_index, assignment)
             if assignment.executor == self._index or (
-                is_ending and self._is_executor_overdue(assignment)
+                is_ending and self._should_replace_executor(assignment)
             ):
                 self._runner.start_counting(self._cell.index, slice_index)
 
@@ -118,11 +119,13 @@ class SliceStandby:
                 self._clock.schedule_tick()
                 self._reconstruction.request_fragment(*vote, slice_index, self._absent)
 
-    def _is_executor_overdue(self, assignment: _Assignment) -> bool:
+    def _should_replace_executor(self, assignment: _Assignment) -> bool:
         if 100 * len(assignment.gap_times) > MAX_GAP_PERCENT * len(self._admissions):
             return False
-        if not self._admissions or self._detector.probe_peer(
-            assignment.executor, self._activity_time
+        members, executor = self._store.epoch.registry.members, assignment.executor
+        if not self._admissions or (
+            not is_much_faster(members[self._index], members[executor])
+            and self._detector.probe_peer(executor, self._activity_time)
         ):
             return False
         self._outbox.count_mark(Mark.STANDBY_COUNTED)

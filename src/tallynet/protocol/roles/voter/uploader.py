@@ -13,6 +13,7 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
+    is_much_faster,
     is_replicated,
     is_worth_batching,
     iterate_delegates,
@@ -133,7 +134,7 @@ class Uploader:
             yield from itertools.islice(delegates, 2)
         elif is_small and self._is_voting_ending():
             # Fast holders have no capacity for every vote, but the round waits for the last ones.
-            members, kbps = self._layout.placement.registry.members, get_uplink_kbps(self._member)
+            members = self._layout.placement.registry.members
             nearest = itertools.islice(delegates, 2)
-            yield from (peer for peer in nearest if get_uplink_kbps(members[peer]) >= 2 * kbps)
+            yield from (peer for peer in nearest if is_much_faster(members[peer], self._member))
         yield self._index
