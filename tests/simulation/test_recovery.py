@@ -10,6 +10,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest, CellView, DispersalRequest, Upload
+from tallynet.protocol.messages.history import Decided
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import CellReport, InputLost
 from tallynet.protocol.messages.tallying import (
@@ -303,3 +304,16 @@ def test_backup_starts_no_ballot_while_large_labels_spread(monkeypatch):
     simulation.scheduler.advance_time(2)
 
     assert {item.request.ballot.peer for _, _, item in requests} == {proposer}
+
+
+def test_decision_has_effects_although_it_does_not_change_the_deadline():
+    simulation, cell, _ = start_voting()
+    simulation.network.lost_types.add(Decided)
+    admit_votes(simulation, cell.voters)
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    process = next(p for p in simulation.list_processes() if not p.peer.last_final_round)
+    peer, decision = process.peer, simulation.chain.decisions[-1]
+    deadline = peer.collect_effects().deadline
+    peer._handle_decided(0, Decided(3, decision.compute_hash()))
+
+    assert peer.has_effects(deadline)

@@ -229,7 +229,8 @@ class Peer:
 
     def has_effects(self, deadline: float) -> bool:
         """Return whether `collect_effects` has more to report than the known `deadline`."""
-        return self._outbox.has_effects or self._disk.has_batch or self._clock.deadline != deadline
+        has_work = self._outbox.has_effects or self._disk.has_batch or bool(self._chosen_hash)
+        return has_work or self._clock.deadline != deadline
 
     def collect_effects(self) -> Effects:
         while (message := self._outbox.take_local_message()) is not None:
