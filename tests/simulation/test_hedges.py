@@ -85,17 +85,19 @@ def test_voter_skips_a_silent_delegate_and_its_silent_standby():
     assert finish_round(simulation, delegates, [LAST_VOTER]) < FIXED_RATES.ping_timeout_seconds
 
 
-def test_voter_with_two_silent_relay_parents_gets_the_decision_from_its_delegate():
+@pytest.mark.parametrize("is_holder", [False, True])
+def test_peer_with_two_silent_relay_parents_gets_the_decision_from_its_cell(is_holder):
     simulation = start_second_round()
     layout = simulation.chain.epoch.layout
-    parent = layout.ranked[layout.get_parent_node(layout.get_node(LAST_VOTER))]
-    parents = [parent, *layout.list_standby_parents(LAST_VOTER)]
+    peer = layout.cells[0].holders[-1] if is_holder else LAST_VOTER
+    parent = layout.ranked[layout.get_parent_node(layout.get_node(peer))]
+    parents = [parent, *layout.list_standby_parents(peer)]
     admit_votes(simulation, range(LAST_VOTER))
     simulation.cut_off_peers(parents)
     submit_votes(simulation, [LAST_VOTER])
     simulation.wait_for_round(2, TIMEOUT_SECONDS)
 
-    simulation.wait_for_catch_up([LAST_VOTER], FIXED_RATES.ping_interval_seconds)
+    simulation.wait_for_catch_up([peer], FIXED_RATES.initial_hedge_timeout_seconds)
 
 
 @pytest.mark.parametrize("first_lost_rank", [0, 1])

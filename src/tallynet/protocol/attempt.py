@@ -209,13 +209,15 @@ class Attempt:
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
     def announce_decision(self, decision_hash: bytes) -> None:
-        """A delegate also tells its voters, in case both of their relay parents are lost."""
+        """Both relay parents may be lost, so delegates tell their voters, and leaders holders."""
         if self._is_decided:
             return
         self._is_decided = True
         self._clock.schedule_check(self._clock.now)
         decided = Decided(self.epoch.height + 1, decision_hash, self.relay.tail_count)
-        for peer in dict.fromkeys([*self.relay.list_downstream_peers(), *self._disperser.voters]):
+        holders = self.cell.holders if self.cell_leader.is_leading else ()
+        peers = [*self.relay.list_downstream_peers(), *self._disperser.voters, *holders]
+        for peer in dict.fromkeys(peers):
             if peer != self._index:
                 self._outbox.send_message(peer, decided)
 

@@ -327,7 +327,7 @@ class Peer:
             return 0
         if isinstance(message, Decided):
             return compute_chunk_wait(self._detector.hedge_timeout_seconds, message.tail_count)
-        return self._identity.timing.pull_delay_seconds
+        return self._detector.hedge_timeout_seconds
 
     def _get_proposal_hash(self) -> bytes:
         return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()

@@ -113,16 +113,17 @@ class Cell:
     def iterate_fragment_holders(self, fragment_index: int) -> Iterator[int]:
         """Yield the fragment's holder, then each other holder.
 
-        If there are more high-bandwidth holders than slices, each is the standby of at most one
-        slice: a slower one needs half a second more to send its count. The next steps are
-        `slice_count` long, so that they differ between slices. They skip the leaders, which
-        receive enough.
+        If there are more high-bandwidth holders than slices, each is the first standby of at most
+        one slice, and the second of another: a slower one needs half a second more to send its
+        count. The next steps are `slice_count` long, so that they differ between slices. They skip
+        the leaders, which receive enough.
         """
         holders, count = self.holders, len(self.holders)
         leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
         positions = [fragment_index]
         if fragment_index < self.slice_count < leaders.start:
-            positions.append((fragment_index + self.slice_count) % leaders.start)
+            standbys = ((fragment_index + k * self.slice_count) % leaders.start for k in (1, 2))
+            positions += [position for position in standbys if position != fragment_index]
         steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
         positions += [i % count for i in steps if i % count not in (*leaders, *positions)]
         yield from (holders[position] for position in positions)

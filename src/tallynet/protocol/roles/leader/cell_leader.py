@@ -104,6 +104,10 @@ class CellLeader:
         self._last_progress: CellView | None = None
 
     @property
+    def is_leading(self) -> bool:
+        return self._is_leading
+
+    @property
     def _is_voting(self) -> bool:
         return self._voting_time < math.inf
 
