@@ -213,8 +213,7 @@ def test_leader_without_a_majority_redirects_no_fragment():
 def test_preempted_leader_sends_its_view_again():
     simulation, cell, voters = start_voting()
     leader, rival = itertools.islice(cell.iterate_leaders(2), 2)
-    absent, holder, *others = (voter for voter in voters if voter not in (leader, rival))
-    simulation.stop_peers([absent])
+    holder, *others = (voter for voter in voters if voter not in (leader, rival))
     admit_votes(simulation, others)
     simulation.scheduler.advance_time(3)
     prepare = CellRequest(2, Prepare(Ballot(100, rival, 0), (NO_BALLOT, 0)))
@@ -224,7 +223,7 @@ def test_preempted_leader_sends_its_view_again():
     admit_votes(simulation, [holder])
     admit_votes(simulation, [rival])
 
-    assert any(peer == holder and view.absent for _, peer, view in views)
+    assert any(peer == holder and view.absent == NO_PEERS for _, peer, view in views)
 
 
 def test_second_upload_skips_a_delegate_that_is_silent_too():
@@ -317,3 +316,39 @@ def test_decision_has_effects_although_it_does_not_change_the_deadline():
     peer._handle_decided(0, Decided(3, decision.compute_hash()))
 
     assert peer.has_effects(deadline)
+
+
+def test_poll_without_a_quorum_starts_again_with_the_suspicions_of_the_cells():
+    simulation = start_network(2 * PEER_COUNT, FIXED_RATES, holders_per_cell=PEER_COUNT)
+    layout = simulation.chain.epoch.layout
+    proposer, backup = itertools.islice(layout.iterate_proposers(2), 2)
+    simulation.network.lost_types.add(RelayReply)
+    simulation.stop_peers([proposer])
+    admit_votes(simulation, [backup])
+    simulation.scheduler.advance_time(3)
+    requests = record_messages(simulation, RelayRequest)
+    lost_peers = [peer for peer in layout.ranked[-8:] if peer != backup]
+    simulation.stop_peers(lost_peers)
+    admit_votes(simulation, set(simulation.nodes) - {proposer, *lost_peers})
+    simulation.scheduler.advance_time(3)
+
+    assert any(item.unreachable & PeerSet.from_indices(lost_peers) for _, _, item in requests)
+
+
+def test_leader_redirects_no_fragment_while_the_first_holders_return():
+    simulation, cell, _ = start_voting()
+    leader = next(cell.iterate_leaders(2))
+    others = [peer for peer in cell.holders if peer != leader]
+    first_cut, second_cut = map(simulation.cut_off_peers, (others[:4], others[4:13]))
+    submit_votes(simulation, [leader, *others[13:]])
+    simulation.scheduler.advance_time(20)
+    requests = record_messages(simulation, DispersalRequest)
+    for cut, peers in ((first_cut, others[:4]), (second_cut, others[4:13])):
+        simulation.network.remove_cut(cut)
+        submit_votes(simulation, peers)
+        simulation.scheduler.advance_time(0.6)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+    placements = [item for _, _, request in requests for item in request.placements.items()]
+    assert placements
+    assert all(holder == cell.holders[index] for index, holder in placements)

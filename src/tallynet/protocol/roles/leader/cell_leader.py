@@ -97,6 +97,7 @@ class CellLeader:
         self._stage = ClosingStage.OPEN
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
+        self._redirection_time = -math.inf  # the earliest for a request of missing fragments
         self._announced_progress: CellView | None = None
         self._report_time = self._clock.now  # of the last change
         self._last_report: CellReport | None = None
@@ -212,10 +213,14 @@ class CellLeader:
         if is_closed:
             return
         self._log.check_timeouts()
-        if (proposed := self._log.proposed) is None or self._log.is_blocked:
+        proposed, is_blocked = self._log.proposed, self._log.is_blocked
+        if proposed is None or is_blocked:
             self._presence.expire_views()
-        if proposed is not None and not self._log.is_blocked:
-            self._tracker.request_missing_fragments(proposed.admissions)
+        if is_blocked:  # holders return one by one, and each redirection causes a restore later
+            self._redirection_time = self._clock.now + self._timing.receipt_timeout_seconds
+        if proposed is not None and not is_blocked:
+            if self._clock.check_deadline(self._redirection_time):
+                self._tracker.request_missing_fragments(proposed.admissions)
             self._migrations.request_votes(proposed.admissions)
             self._propose_entry()
             self._start_next_batch()

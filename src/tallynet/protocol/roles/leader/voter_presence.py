@@ -73,7 +73,7 @@ class VoterPresence:
 
     def expire_views(self) -> None:
         """Send each view again with the next batch: another leader may have replaced it."""
-        self._views = {peer: (absent, -1) for peer, (absent, _) in self._views.items()}
+        self._views = dict.fromkeys([*self._views, *self._cell.holders], (NO_PEERS, -1))
 
     def report_unreachable_voters(self) -> PeerSet:
         unreachable = self._cell.voters & self._detector.suspected

@@ -29,6 +29,7 @@ from tallynet.protocol.records.decision import (
     decode_proposal,
     encode_proposal,
 )
+from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
@@ -43,7 +44,8 @@ from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
 
-HEAL_PERCENT = 10  # of the registered peers; fewer return in every round of a live fleet
+# Fewer of the registered peers leave or return in every round of a live fleet.
+MASS_FAULT_PERCENT = 10
 
 
 class Proposer:
@@ -81,6 +83,8 @@ class Proposer:
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
+        self._mass_count = compute_share(len(self._epoch.registry.members), MASS_FAULT_PERCENT)
+        self._shared_suspicions = NO_PEERS  # with any broadcast so far
         self._has_quorum = True  # according to the cells' reports, at the last check
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
 
@@ -156,16 +160,19 @@ class Proposer:
         self._clock.schedule_tick()
 
     def _needs_poll(self) -> bool:
-        if self._poll is not None or self._leader is None:
-            return self._poll is None
+        if self._poll is not None:
+            # Without the cells' suspicions, each level of the tree waits for its own timeouts.
+            new_count = len(self.supervisor.unreachable - self._shared_suspicions)
+            return not self._is_blocked and new_count >= self._mass_count
+        if self._leader is None:
+            return True
         is_due = bool(self._prover.requests) or self._policy.is_waiting
         is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
         # The peers that a heal brings back may have promised a higher ballot.
-        returned_percent = 100 * self.supervisor.returned_count / len(self._epoch.registry.members)
         if poll_age >= self._timing.retry_delay_seconds:
-            is_due |= returned_percent >= HEAL_PERCENT
+            is_due |= self.supervisor.returned_count >= self._mass_count
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
@@ -191,6 +198,7 @@ class Proposer:
         self._request_time = self._clock.now
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
         suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
+        self._shared_suspicions |= suspicions
         self._relay.start_broadcast(request, suspicions, self._handle_reply, poll_number)
 
     def _handle_reply(self, message: RelayReply) -> None:
