@@ -299,6 +299,22 @@ def test_fast_spares_replace_absent_workers_where_fast_inbound_peers_are_scarce(
     assert {registry.members[peer].uplink_kbps for peer in workers} == {5_000}
 
 
+def test_slow_replacement_neither_leads_nor_stands_by():
+    members = [
+        build_member(i, uplink_kbps=5_000 if i < 35 else 1_000, accepts_inbound=i < 100)
+        for i in range(300)
+    ]
+    registry = Registry(tuple(members))
+    cell = build_layout(registry).cells[0]
+    cell = build_layout(registry, [cell.get_first_leader(2), cell.holders[cell.slice_count]]).cells[
+        0
+    ]
+
+    assert len(cell.slow_holders) == 2
+    standbys = [cell.list_slice_holders(i, PeerSet())[1] for i in range(cell.slice_count)]
+    assert not cell.slow_holders.intersection([cell.get_first_leader(2), *standbys])
+
+
 def test_overstated_hint_does_not_draw_most_votes_to_one_delegate():
     members = tuple(
         Member(i, b"", "", 0, UPLINKS_KBPS[i % 10] if i else 50_000) for i in range(120)

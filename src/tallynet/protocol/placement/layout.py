@@ -61,6 +61,7 @@ class Cell:
     leader_count: int  # this many of the last high-bandwidth holders are reserved as leaders
     voters: PeerSet  # holders included
     rule: QuorumRule
+    slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
 
     @property
     def required_fragment_count(self) -> int:
@@ -87,8 +88,9 @@ class Cell:
         """
         offset = -1 - height // HEIGHTS_PER_ROTATION
         start = self.high_bandwidth_count - self.leader_count
+        reserved = rotate_items(self.holders[start : self.high_bandwidth_count], offset)
         high_bandwidth = itertools.chain(
-            rotate_items(self.holders[start : self.high_bandwidth_count], offset),
+            sorted(reserved, key=self.slow_holders.__contains__),
             rotate_items(self.holders[:start], offset),
         )
         yield from itertools.islice(high_bandwidth, 1)
@@ -122,7 +124,8 @@ class Cell:
         leaders = range(self.high_bandwidth_count - self.leader_count, self.high_bandwidth_count)
         positions = [fragment_index]
         if fragment_index < self.slice_count < leaders.start:
-            standbys = ((fragment_index + k * self.slice_count) % leaders.start for k in (1, 2))
+            standbys = [(fragment_index + k * self.slice_count) % leaders.start for k in (1, 2)]
+            standbys.sort(key=lambda position: holders[position] in self.slow_holders)
             positions += [position for position in standbys if position != fragment_index]
         steps = range(fragment_index, fragment_index + count, self.slice_count)[1:]
         positions += [i % count for i in steps if i % count not in (*leaders, *positions)]
@@ -194,6 +197,7 @@ class LazyCells:
             placement.leader_count,
             rule.members | PeerSet.from_indices(others),
             rule,
+            placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
         )
 
 

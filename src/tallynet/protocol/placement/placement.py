@@ -6,6 +6,7 @@ the peers that have become unreachable. See journal/scale.md.
 """
 
 import math
+from collections.abc import Sequence
 from functools import lru_cache
 from typing import Any, TypeVar
 
@@ -125,6 +126,13 @@ class Placement:
         """Return the voters of a cell, fastest first."""
         voters: Indices = self._by_rank[self.cell_indices[self._by_rank] == cell_index]
         return voters
+
+    def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:
+        """Return those of `peers` whose uplink has at most half of their median rate."""
+        uplinks = self.registry.members.uplink_kbps[list(peers)].tolist()
+        rates = [min(kbps or DEFAULT_UPLINK_KBPS, MAX_KBPS) for kbps in uplinks]
+        median = sorted(rates)[len(rates) // 2]
+        return frozenset(p for p, rate in zip(peers, rates, strict=True) if 2 * rate <= median)
 
     def _interleave_cells(self, holders: Indices) -> Indices:
         """Order `holders` by fragment index, with the leaders last.

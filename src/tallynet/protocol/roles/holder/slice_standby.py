@@ -13,7 +13,6 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.placement.delegation import is_much_faster
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -122,10 +121,10 @@ class SliceStandby:
     def _should_replace_executor(self, assignment: _Assignment) -> bool:
         if 100 * len(assignment.gap_times) > MAX_GAP_PERCENT * len(self._admissions):
             return False
-        members, executor = self._store.epoch.registry.members, assignment.executor
+        executor, slow_holders = assignment.executor, self._cell.slow_holders
+        is_faster = executor in slow_holders and self._index not in slow_holders
         if not self._admissions or (
-            not is_much_faster(members[self._index], members[executor])
-            and self._detector.probe_peer(executor, self._activity_time)
+            not is_faster and self._detector.probe_peer(executor, self._activity_time)
         ):
             return False
         self._outbox.count_mark(Mark.STANDBY_COUNTED)
