@@ -104,16 +104,7 @@ Calling the first two *unsuspected* candidates would shorten that. It was reject
 notice nothing, and the third leader cannot tell that case from a reset, so it would drop their votes. Watching the
 leaders would undo the idle phone's savings.
 
-## What remains
-
-- A voter that falls silent before it has voted costs up to 6 s. The cell may not close without it any sooner.
-- A lost leader costs about 2 s near the end: 1 s before the standby dares to lead, phase 1, and a batch interval.
-- A lost MERGE executor costs about 1.3 s, since it is probed only once its output is requested.
-- A standby on a medium link needs 0.5 s to send its 50 KB of counts.
-- If a relay and its standby fall silent within one heartbeat interval, their outbound-only children learn of the decision only
-  after their next heartbeat has failed: up to 9 s. That is about 2% of the peers, so it sets the p99.
-- A new leader does not inherit the old one's suspicions. A vote that lacks the receipts of silent holders then waits for
-  their timeouts: the worst of 21 rounds at 500 peers closed after 11 s.
+second-failures.md continues from here.
 
 ## The heal of a partition is still slow
 
