@@ -83,7 +83,7 @@ def test_wrong_labels_end_the_run_and_the_patches_are_removed(monkeypatch):
 
 def test_run_without_cpu_time_is_reproducible_and_counts_every_vote():
     reports = run_fleet()
-    assert reports == run_fleet()
+    assert list(map(vars, reports)) == list(map(vars, run_fleet()))
     assert [(report.participant_count, report.abort_reasons) for report in reports] == [
         (60, [])
     ] * 2

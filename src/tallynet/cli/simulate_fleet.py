@@ -324,7 +324,7 @@ def simulate_fleet_command(
         f" V is {vote_bytes:,.0f} bytes, one uncompressed vote."
     )
     generate_vote = VOTE_KINDS[vote_kind](probe_count, model.seed)
-    write_line = trace_file.write if trace_file else len if critical_path else None
+    write_line = trace_file.write if trace_file else (lambda _: None) if critical_path else None
     try:
         simulate_fleet(model, generate_vote, print_report, write_line)
     except ViolationError as error:

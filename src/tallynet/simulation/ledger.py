@@ -1,7 +1,6 @@
 """What the peers have ever fsynced, whether or not it is still on their disks."""
 
 from collections import defaultdict
-from dataclasses import dataclass, field
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Log
@@ -24,25 +23,21 @@ CORRUPT_FRAGMENT = b"\xff" * 3  # no slice has this mode
 _VoteKey = tuple[int, VoteId]  # voter, vote id
 
 
-@dataclass
 class HeightLedger:
-    # By (log name, peer): the highest promised ballot and the highest log version.
-    promises: dict[tuple[bytes, int], Ballot] = field(default_factory=dict)
-    versions: dict[tuple[bytes, int], tuple[Ballot, int]] = field(default_factory=dict)
-    # The peers that have accepted each decision (by hash), admission and closed set (by checksum).
-    decision_acceptors: dict[bytes, set[int]] = field(default_factory=lambda: defaultdict(set))
-    admission_acceptors: dict[_VoteKey, set[int]] = field(default_factory=lambda: defaultdict(set))
-    close_acceptors: dict[tuple[int, int], set[int]] = field(
-        default_factory=lambda: defaultdict(set)
-    )
-    # By cell: the closed log with the highest ballot. It equals the committed one, if there is one.
-    closed_sets: dict[int, tuple[Ballot, Admissions]] = field(default_factory=dict)
-    # The (peer, fragment index) of each vote's fragments, and the ids of these votes by voter.
-    fragments: dict[_VoteKey, set[tuple[int, int]]] = field(
-        default_factory=lambda: defaultdict(set)
-    )
-    vote_ids: dict[int, set[VoteId]] = field(default_factory=lambda: defaultdict(set))
-    corrupt_fragments: set[tuple[_VoteKey, int]] = field(default_factory=set)
+    def __init__(self) -> None:
+        # By (log name, peer): the highest promised ballot and the highest log version.
+        self.promises: dict[tuple[bytes, int], Ballot] = {}
+        self.versions: dict[tuple[bytes, int], tuple[Ballot, int]] = {}
+        # Who has accepted each decision (by hash), admission, and closed set (by cell, checksum).
+        self.decision_acceptors: dict[bytes, set[int]] = defaultdict(set)
+        self.admission_acceptors: dict[_VoteKey, set[int]] = defaultdict(set)
+        self.close_acceptors: dict[tuple[int, int], set[int]] = defaultdict(set)
+        # By cell: the closed log with the highest ballot. It equals the committed one, if any.
+        self.closed_sets: dict[int, tuple[Ballot, Admissions]] = {}
+        # The (peer, fragment index) of each vote's fragments, and these votes' ids by voter.
+        self.fragments: dict[_VoteKey, set[tuple[int, int]]] = defaultdict(set)
+        self.vote_ids: dict[int, set[VoteId]] = defaultdict(set)
+        self.corrupt_fragments: set[tuple[_VoteKey, int]] = set()
 
 
 class Ledger:
@@ -83,9 +78,8 @@ class Ledger:
             if entry.is_close:
                 cell = self._chain.get_epoch(height).layout.get_cell(peer)
                 assert cell is not None
-                ledger.close_acceptors[cell.index, compute_closed_set_checksum(admissions)].add(
-                    peer
-                )
+                checksum = compute_closed_set_checksum(admissions)
+                ledger.close_acceptors[cell.index, checksum].add(peer)
                 if log.ballot > ledger.closed_sets.get(cell.index, (NO_BALLOT,))[0]:
                     ledger.closed_sets[cell.index] = (log.ballot, admissions)
                 break

@@ -63,7 +63,7 @@ class Transport:
         self.traffic: Traffic = defaultdict(float)
         self._network = network
         self._scheduler = network.scheduler
-        self._index = index
+        self.index = index
         self._accepts_inbound = accepts_inbound
         self._max_link_count = (
             LIMITS.link_count if accepts_inbound else LIMITS.outbound_only_link_count
@@ -126,7 +126,7 @@ class Transport:
     def _can_reach(self, remote: "Transport") -> bool:
         if self.is_silent or remote.is_silent:
             return False
-        return not (self._network.cuts and self._network.is_cut(self._index, remote._index))
+        return not (self._network.cuts and self._network.is_cut(self.index, remote.index))
 
     def _can_connect(self, remote: "Transport") -> bool:
         return self._can_reach(remote) and remote._can_reach(self)
@@ -176,7 +176,7 @@ class Transport:
         if remote.process is None or not self._can_connect(remote):
             self._repeat_syn(socket, deadline)
             return
-        other = remote._sockets.get(self._index)
+        other = remote._sockets.get(self.index)
         if other is None or other.remote is not None:
             other = remote._replace_socket(self)
         socket.remote, other.remote = other, socket
@@ -185,9 +185,9 @@ class Transport:
 
     def _replace_socket(self, remote: "Transport") -> _Socket:
         socket = _Socket(remote)
-        if (previous := self._sockets.get(remote._index)) is not None:
+        if (previous := self._sockets.get(remote.index)) is not None:
             previous.is_open, socket.has_lost_frames = False, True
-        self._sockets[remote._index] = socket
+        self._sockets[remote.index] = socket
         return socket
 
     def _establish_connection(self, socket: _Socket) -> None:
@@ -203,7 +203,7 @@ class Transport:
         assert process is not None
         process.report_handshake()
         if socket.has_lost_frames:
-            process.add_event("reconnection", process.peer.handle_reconnection, socket.peer._index)
+            process.add_event("reconnection", process.peer.handle_reconnection, socket.peer.index)
 
     # Frames
 
@@ -253,7 +253,7 @@ class Transport:
     def _report_record(self, socket: _Socket) -> None:
         process = socket.peer.process
         if process and socket.remote and socket.remote.is_open and self._can_reach(socket.peer):
-            process.add_event("activity", process.peer.handle_activity, self._index)
+            process.add_event("activity", process.peer.handle_activity, self.index)
 
     def _receive_packets(
         self, socket: _Socket, frame: Frame, byte_count: int, packet_count: int
@@ -287,7 +287,7 @@ class Transport:
     def _deliver_frame(self, socket: _Socket, frame: Frame) -> None:
         socket.delivered_bytes += len(frame.data)
         if socket.remote is not None and socket.remote.is_open:
-            self._network.deliver_frame(self._index, socket.peer._index, frame)
+            self._network.deliver_frame(self.index, socket.peer.index, frame)
 
     def _count_traffic(
         self,
@@ -348,8 +348,8 @@ class Transport:
     def _fail_socket(self, socket: _Socket, is_refused: bool = False) -> None:
         if socket.is_open:
             socket.is_open = False
-            del self._sockets[socket.peer._index]
-            self._network.report_failure(self.process, socket.peer._index, is_refused)
+            del self._sockets[socket.peer.index]
+            self._network.report_failure(self.process, socket.peer.index, is_refused)
 
     def _send_reset(self, socket: _Socket) -> None:
         """The reset follows the frames that are in transit."""
@@ -390,4 +390,4 @@ class Transport:
             del self._sockets[peer]
             if other.is_open and self._can_reach(socket.peer):
                 other.is_open = False
-                del socket.peer._sockets[self._index]
+                del socket.peer._sockets[self.index]

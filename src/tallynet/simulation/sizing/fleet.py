@@ -12,7 +12,7 @@ from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.sizing import schedule
 from tallynet.simulation.sizing.model import FleetModel, VoteGenerator
 from tallynet.simulation.sizing.outages import Outages
-from tallynet.simulation.sizing.report import Milestones, RoundReport, build_report
+from tallynet.simulation.sizing.report import Milestones, Round, RoundReport
 from tallynet.simulation.sizing.sharing import CpuMeter, share_results
 from tallynet.simulation.trace import Event, Tracer
 
@@ -27,7 +27,7 @@ def simulate_fleet(
 ) -> None:
     """Call `on_report` after each round. Raise `ViolationError` if a round is wrong or stalls.
 
-    Only with `write_trace_line` does a report have a critical path.
+    A report has a critical path only if `write_trace_line` is given.
     """
     meter = CpuMeter()
     gc.disable()  # a collection traverses all peers, and would be charged to the one that runs
@@ -54,17 +54,14 @@ class _Fleet:
         # The schedule has its own generator, so that it is the same for any protocol.
         self._random = Random(model.seed)
         scenario = schedule.build_scenario(model, self._random)
-        simulation = self._simulation = Simulation(
-            scenario, meter.read_time if model.cpu_scale else None
-        )
+        read_cpu_time = meter.read_time if model.cpu_scale else None
+        simulation = self._simulation = Simulation(scenario, read_cpu_time)
         self._scheduler, hooks = simulation.scheduler, simulation.hooks
         self._outages, self._milestones = Outages(simulation), Milestones(simulation)
         self._sleeping_peers: set[int] = set()
         self._shared_rows: dict[bytes, bytes] = {}
-        # Of the current round.
-        self._round_number, self._start_time = 0, 0.0
-        self._submit_times: dict[int, float] = {}
-        self._unanswered: set[int] = set()
+        self._round = Round(0, 0.0, {})
+        self._unanswered: set[int] = set()  # the peers whose vote in that round has no answer
         self._tracer = None
         if write_trace_line is not None:
             self._tracer = Tracer(simulation, lambda e: write_trace_line(self._format_event(e)))
@@ -84,46 +81,44 @@ class _Fleet:
         simulation.reset_counters()
         self._scheduler.advance_time(dict(self._model.round_delays).get(round_number, 0.0))
         self._apply_churn()
-        self._start_round(round_number)
+        current = self._round = self._start_round(round_number)
         self._wait_for_peers(
-            self._submit_times,
+            current.submit_times,
             lambda peer: (round_number, LABELS) in simulation.clients[peer].answer_times,
             f"round {round_number}",
         )
         outages.trigger_outages(100)
-        end_time, disturbed = self._scheduler.now, outages.find_affected(self._start_time)
-        restarted = disturbed - outages.find_affected(end_time)
-        restarted -= outages.find_affected(self._start_time, ["partition"])
+        start_time, current.end_time = current.start_time, self._scheduler.now
+        current.disturbed = outages.find_affected(start_time)
+        current.restarted = current.disturbed - outages.find_affected(current.end_time)
+        current.restarted -= outages.find_affected(start_time, ["partition"])
+        current.milestones = times = self._milestones.get_times(round_number)
+        if recoveries := [t for t in outages.end_times if start_time < t < times["chosen"]]:
+            current.milestones = {"last recovery": recoveries[-1], **times}
         self._scheduler.advance_time(self._model.idle_seconds)
+        current.lost = outages.find_affected(inf)
         reader = next(p for p in simulation.list_processes() if simulation.is_caught_up(p.index))
         record = reader.peer.requests.get_record(round_number)
         simulation.promises.check_record(reader, round_number, record)
-        times = self._milestones.get_times(round_number)
-        if recoveries := [t for t in outages.end_times if self._start_time < t < times["chosen"]]:
-            times = {"last recovery": recoveries[-1], **times}
-        present = self._submit_times.keys() - outages.find_affected(inf)
-        peers = (self._submit_times, present, disturbed, restarted)
-        return build_report(simulation, round_number, end_time, times, *peers, self._tracer)
+        return RoundReport(simulation, current, self._tracer)
 
-    def _start_round(self, round_number: int) -> None:
+    def _start_round(self, round_number: int) -> Round:
         model, clients, outages = self._model, self._simulation.clients, self._outages
+        random, now = self._random, self._scheduler.now
         pool_size = min(model.vote_pool_size, model.peer_count)
         vectors = [self._generate_vote(round_number, index) for index in range(pool_size)]
         voters = sorted(clients.keys() - self._sleeping_peers - outages.find_affected(inf))
-        offsets = schedule.draw_submit_times(model, voters, self._random)
-        isolated = outages.find_affected(self._start_time, ["partition"])
-        outages.pending = schedule.draw_outages(
-            model, round_number, offsets, isolated, self._random
-        )
+        offsets = schedule.draw_submit_times(model, voters, random)
+        excluded = outages.find_affected(self._round.start_time, ["partition"])
+        outages.pending = schedule.draw_outages(model, round_number, offsets, excluded, random)
         outages.trigger_outages(0)
-        self._round_number, self._start_time = round_number, self._scheduler.now
-        self._submit_times = {peer: self._start_time + offset for peer, offset in offsets.items()}
         self._unanswered = set(voters)
         for peer, offset in offsets.items():
             clients[peer].votes.pop(round_number - 2, None)  # to free its memory
             clients[peer].set_vector(round_number, vectors[peer % pool_size])
             clients[peer].read_labels(round_number)
             self._scheduler.call_later(offset, self._submit_vote, peer, round_number)
+        return Round(round_number, now, {peer: now + offset for peer, offset in offsets.items()})
 
     def _submit_vote(self, peer: int, round_number: int) -> None:
         self._simulation.clients[peer].submit_vote(round_number)
@@ -132,18 +127,18 @@ class _Fleet:
 
     def _repeat_requests(self, peer: int) -> None:
         """The requests of a client end with its peer's process."""
-        if peer in self._submit_times:
-            self._simulation.clients[peer].read_labels(self._round_number)
-            if peer in self._unanswered and self._submit_times[peer] <= self._scheduler.now:
-                self._submit_vote(peer, self._round_number)
+        if peer in self._round.submit_times:
+            self._simulation.clients[peer].read_labels(self._round.number)
+            if peer in self._unanswered and self._round.submit_times[peer] <= self._scheduler.now:
+                self._submit_vote(peer, self._round.number)
 
     def _count_answer(self, process: Process, round_number: int, answer: str) -> None:
         """100% is reached once every peer without a fault has an answer to its vote."""
-        if round_number == self._round_number and answer != LABELS:
+        if round_number == self._round.number and answer != LABELS:
             self._unanswered.discard(process.index)
             if self._outages.pending:
                 is_complete = self._unanswered <= self._outages.find_affected(self._scheduler.now)
-                share = 1 - len(self._unanswered) / len(self._submit_times)
+                share = 1 - len(self._unanswered) / len(self._round.submit_times)
                 self._outages.trigger_outages(100 if is_complete else 100 * share)
 
     def _apply_churn(self) -> None:
@@ -183,5 +178,5 @@ class _Fleet:
                 batch.rows[key] = self._shared_rows.setdefault(value, value)
 
     def _format_event(self, event: Event) -> str:
-        offset = event.time - self._start_time - self._model.voting_seconds
-        return f"{self._round_number}\t{offset:.4f}\t{event.peer}\t{event.description}\n"
+        offset = event.time - self._round.start_time - self._model.voting_seconds
+        return f"{self._round.number}\t{offset:.4f}\t{event.peer}\t{event.description}\n"

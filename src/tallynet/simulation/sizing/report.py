@@ -2,8 +2,8 @@
 
 import statistics
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.simulation.client import LABELS
 from tallynet.simulation.node import Process
 from tallynet.simulation.simulation import Simulation
-from tallynet.simulation.trace import Event, Tracer
+from tallynet.simulation.trace import Tracer
 from tallynet.simulation.transport import TRAFFIC_COLUMNS
 
 FIRST_STEADY_ROUND = 3
@@ -62,96 +62,76 @@ class Distribution(NamedTuple):
     p99: float
     maximum: float
 
-    @classmethod
-    def from_values(cls, values: Sequence[float]) -> "Distribution":
-        values = values or [np.nan]
-        return cls(statistics.fmean(values), *np.percentile(values, [50, 99, 100]).tolist())
+
+def summarize_values(values: Iterable[float]) -> Distribution:
+    array = np.array(list(values) or [np.nan])
+    return Distribution(array.mean(), *np.percentile(array, [50, 99, 100]).tolist())
 
 
-@dataclass(frozen=True)
+@dataclass
+class Round:
+    """What the driver of a fleet knows of a round, beyond its `Simulation`."""
+
+    number: int
+    start_time: float
+    submit_times: dict[int, float]
+    end_time: float = 0.0  # when every peer without a fault had the labels
+    milestones: dict[str, float] = field(default_factory=dict)
+    disturbed: set[int] = field(default_factory=set)  # the peers that any fault has affected
+    restarted: set[int] = field(default_factory=set)  # of these, those that were only restarted
+    lost: set[int] = field(default_factory=set)
+
+
 class RoundReport:
     """Times are in seconds from the last submit, and bytes are IP bytes.
 
     Times are those of the peers without a fault, or of all peers if there is none such.
     """
 
-    round_number: int
-    absent_count: int  # asleep or lost
-    participant_count: int
-    abort_reasons: list[str]
-    missed_undisturbed: list[int]  # peers whose votes are not counted
-    missed_restarted: list[int]
-    milestones: Mapping[str, float]
-    labels_seconds: Distribution
-    acknowledgement_seconds: Distribution  # from the peer's own submit
-    sent_bytes: Distribution
-    received_bytes: Distribution
-    sent_packets: Distribution
-    connections: Distribution  # the peak of each peer
-    cpu_seconds: Distribution
-    traffic: _Traffic  # the fleet's
-    delivery_times: Mapping[str, float]  # the last of each message type
-    worst_sender: tuple[int, _Traffic]
-    worst_receiver: tuple[int, _Traffic]
-    critical_path: list[Event]  # to the labels of the peer at p99; empty without a tracer
+    def __init__(self, simulation: Simulation, ended: Round, tracer: Tracer | None) -> None:
+        def get_answer_times(answer: str) -> dict[int, float]:
+            key, clients = (ended.number, answer), simulation.clients.items()
+            return {peer: c.answer_times[key] for peer, c in clients if key in c.answer_times}
 
+        record, submit_times = simulation.promises.rounds[ended.number].record, ended.submit_times
+        assert record is not None
+        present_peers = sorted(submit_times.keys() - ended.lost)
+        missed = submit_times.keys() - record.participants
+        self.round_number = ended.number
+        self.absent_count = record.registered_count - len(present_peers)  # asleep or lost
+        self.participant_count = len(record.participants)
+        self.abort_reasons = [attempt.reason for attempt in record.aborted_attempts]
+        self.missed_undisturbed = sorted(missed - ended.disturbed)  # their votes are not counted
+        self.missed_restarted = sorted(missed & ended.restarted)
 
-def build_report(
-    simulation: Simulation,
-    round_number: int,
-    end_time: float,
-    milestones: Mapping[str, float],
-    submit_times: Mapping[int, float],
-    present_peers: Set[int],
-    disturbed_peers: Set[int],
-    restarted_peers: Set[int],
-    tracer: Tracer | None,
-) -> RoundReport:
-    """`restarted_peers` are those of `disturbed_peers` that had no other fault, and run again."""
+        ends = {p: time for p, time in get_answer_times(LABELS).items() if time <= ended.end_time}
+        timed_peers = sorted(ends.keys() - ended.disturbed or ends, key=ends.__getitem__)
+        first_end = min(ends.values())
+        origin = max(time for time in submit_times.values() if time <= first_end)
+        self.milestones = {name: time - origin for name, time in ended.milestones.items()}
+        self.labels_seconds = summarize_values(ends[peer] - origin for peer in timed_peers)
+        answers = get_answer_times(VoteState.ACKNOWLEDGED.value)
+        self.acknowledgement_seconds = summarize_values(  # from the peer's own submit
+            answers[peer] - submit_times[peer] for peer in timed_peers if peer in answers
+        )
+        key = (timed_peers[len(timed_peers) * 99 // 100], ended.number, LABELS)
+        events = tracer.answers[key].list_causes(origin) if tracer else []
+        self.critical_path = [event._replace(time=event.time - origin) for event in events]
 
-    def get_answer_times(answer: str) -> dict[int, float]:
-        key, clients = (round_number, answer), simulation.clients.items()
-        return {peer: item.answer_times[key] for peer, item in clients if key in item.answer_times}
-
-    ends = {peer: time for peer, time in get_answer_times(LABELS).items() if time <= end_time + 1}
-    timed_peers = sorted(ends.keys() - disturbed_peers or ends, key=ends.__getitem__)
-    first_end = min(ends.values())
-    origin = max(time for time in submit_times.values() if time <= first_end)
-    acknowledgements = get_answer_times(VoteState.ACKNOWLEDGED.value)
-    waits = {peer: time - submit_times[peer] for peer, time in acknowledgements.items()}
-    record = simulation.promises.rounds[round_number].record
-    assert record is not None
-    missed = submit_times.keys() - record.participants
-    transports = {peer: simulation.network.transports[peer] for peer in sorted(present_peers)}
-    links = {peer: transport.link for peer, transport in transports.items()}
-    traffic: Counter[tuple[str, str]] = Counter()
-    for transport in transports.values():
-        traffic.update(transport.traffic)
-    sender = max(links, key=lambda peer: links[peer].sent_bytes)
-    receiver = max(links, key=lambda peer: links[peer].received_bytes)
-    last_key = (timed_peers[len(timed_peers) * 99 // 100], round_number, LABELS)
-    events = tracer.answers[last_key].list_causes(origin) if tracer else []
-    return RoundReport(
-        round_number,
-        record.registered_count - len(transports),
-        len(record.participants),
-        [attempt.reason for attempt in record.aborted_attempts],
-        sorted(missed - disturbed_peers),
-        sorted(missed & restarted_peers),
-        {name: time - origin for name, time in milestones.items()},
-        Distribution.from_values([ends[peer] - origin for peer in timed_peers]),
-        Distribution.from_values([waits[peer] for peer in timed_peers if peer in waits]),
-        Distribution.from_values([link.sent_bytes for link in links.values()]),
-        Distribution.from_values([link.received_bytes for link in links.values()]),
-        Distribution.from_values([link.sent_packets for link in links.values()]),
-        Distribution.from_values([item.peak_connection_count for item in transports.values()]),
-        Distribution.from_values([simulation.nodes[peer].cpu_seconds for peer in transports]),
-        traffic,
-        {name: time - origin for name, time in simulation.network.delivery_times.items()},
-        (sender, transports[sender].traffic),
-        (receiver, transports[receiver].traffic),
-        [event._replace(time=event.time - origin) for event in events],
-    )
+        transports = [simulation.network.transports[peer] for peer in present_peers]
+        self.sent_bytes = summarize_values(item.link.sent_bytes for item in transports)
+        self.received_bytes = summarize_values(item.link.received_bytes for item in transports)
+        self.sent_packets = summarize_values(item.link.sent_packets for item in transports)
+        self.connections = summarize_values(item.peak_connection_count for item in transports)
+        self.cpu_seconds = summarize_values(simulation.nodes[p].cpu_seconds for p in present_peers)
+        self.traffic: Counter[tuple[str, str]] = Counter()
+        for transport in transports:
+            self.traffic.update(transport.traffic)
+        self.delivery_times = {k: t - origin for k, t in simulation.network.delivery_times.items()}
+        sender = max(transports, key=lambda item: item.link.sent_bytes)
+        receiver = max(transports, key=lambda item: item.link.received_bytes)
+        self.worst_sender = (sender.index, sender.traffic)
+        self.worst_receiver = (receiver.index, receiver.traffic)
 
 
 def format_report(report: RoundReport, vote_bytes: float) -> str:
@@ -192,7 +172,7 @@ def format_report(report: RoundReport, vote_bytes: float) -> str:
 
 def format_traffic(report: RoundReport, peer_count: int) -> str:
     """Return the traffic by message type: of the mean peer, and of the two worst."""
-    tables = {"mean peer": (report.traffic, peer_count)} | {
+    tables: dict[str, tuple[_Traffic, int]] = {"mean peer": (report.traffic, peer_count)} | {
         f"peer {peer}": (traffic, 1)
         for peer, traffic in (report.worst_sender, report.worst_receiver)
     }
