@@ -36,9 +36,13 @@ def is_split_history(scenario: Scenario) -> bool:
     return is_odd_size and list(scenario.fault_weights) == [Fault.SPLIT_HISTORY]
 
 
-def has_slow_disks(scenario: Scenario) -> bool:
-    is_small = 3 <= len(scenario.genesis.members) <= 5
-    return is_small and scenario.max_sync_seconds >= 100 * scenario.max_latency_seconds
+def has_stalled_voters(scenario: Scenario) -> bool:
+    """The cell admits a vote without the disk of a voter that is not a holder."""
+    faults, members = scenario.fault_weights, scenario.genesis.members
+    is_frequent = len(faults) <= 5 and scenario.fault_interval_seconds <= 3
+    is_triggered = Fault.STALL_DISK in faults and scenario.trigger_probability > 0
+    has_non_holder = any(not item.accepts_inbound or 0 < item.uplink_kbps < 512 for item in members)
+    return is_frequent and is_triggered and has_non_holder and len(members) >= 3
 
 
 def is_small_and_calm(scenario: Scenario) -> bool:
@@ -86,7 +90,7 @@ SEEDED_BUGS = {
     "vote_is_acknowledged_before_fsync": SeededBug(
         {"durability"},
         [Patch(Voter.submit_vote, " and self._synced_digest == vote.digest", "")],
-        has_slow_disks,
+        has_stalled_voters,
     ),
     "vote_is_acknowledged_before_commit": SeededBug(
         {"durability"},
@@ -158,7 +162,7 @@ SEEDED_BUGS = {
     "cohort_minimum_is_ignored": SeededBug(
         {"quorum"},
         [Patch(Registry.find_shortfall, "settings.cohort_minimum_percent", "0")],
-        has_cohort_minimum,
+        lambda scenario: has_cohort_minimum(scenario) and has_late_votes(scenario),
     ),
     "half_of_the_members_is_a_majority": SeededBug(
         {"durability", *_FORK_CHECKS},

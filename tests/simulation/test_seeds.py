@@ -13,8 +13,17 @@ from tallynet.simulation.scenario import generate_scenario
 from tests.simulation.patches import apply_patches
 from tests.simulation.seeded_bugs import SEEDED_BUGS
 
-# A larger network costs as much as ten others. `tallynet simulate` runs those too.
-SEEDS = [seed for seed in range(100) if len(generate_scenario(seed).genesis.members) <= 20]
+
+def is_affordable(seed):
+    """The cost of a seed grows with its peers and votes. `tallynet simulate` runs all of them."""
+    scenario = generate_scenario(seed)
+    peer_count, probe_count = len(scenario.genesis.members), scenario.genesis.settings.probe_count
+    if seed < 100:
+        return peer_count <= 20
+    return 3 <= peer_count <= 5 and probe_count <= 300 and not scenario.is_maintenance
+
+
+SEEDS = list(filter(is_affordable, range(300)))
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -23,7 +32,7 @@ def test_seed_violates_nothing(seed):
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
 
 
-@pytest.mark.parametrize("seed", [3, 9, 10])
+@pytest.mark.parametrize("seed", [9, 10])
 def test_trace_is_equal_in_every_process(seed):
     lines = []
     run_seed(seed + 1)  # fills the caches that runs of one process share

@@ -21,7 +21,8 @@ from tallynet.simulation.scenario import Fault, LinkFaults, build_member
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
-_TRIGGERS: list[type | Table] = [*FAULT_TYPES, *Table]
+# Every run writes to most tables, but few runs send most types of message.
+_TRIGGERS: list[type | Table] = [*FAULT_TYPES, *[*Table] * 5]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
 _MAX_SNAPSHOT_COUNT = 6  # for each node
