@@ -38,3 +38,19 @@ the result for unchanged probes is kept. CPU seconds on one thread of a shared m
 
 The last rows are the limit of an exact search: in many dimensions no box prunes a probe that is just outside the
 radius. `learning_tabular.py` is unchanged: 0.910 on digits and 0.900 on breast cancer.
+
+## Tasks without names, again
+
+A task without names still only warned if every site had all classes, in another order.
+
+| option | result |
+| --- | --- |
+| Refuse a new `FeatureLearner` on such a task | Built and dropped. It is the only complete fix, but it stops the example of 0.1.0, which is right whenever the sites share their numbers. |
+| Refuse if the best relabelling agrees far better with the labels | Not built: a site whose rare classes are outvoted looks the same. |
+| **Refuse if classes outvote each other in a cycle** | Chosen. Before its first distillation, a learner compares its private model's vote with the labels. |
+
+The first table's guess that a weak model looks like a permutation was wrong for cycles: a weak model or a rare class is
+outvoted in one direction. A class needs 15 votes, and 75% of them with one other label. The check costs one prediction, once.
+
+It misses a site of the majority, which loses nothing, and ties: with two sites that swap two classes, both get the
+lower index, and there is no cycle. Only names exclude that.

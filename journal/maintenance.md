@@ -80,3 +80,35 @@ for each 64 bytes of a proposal. The abort was proposed before the liveness phas
 layout was stale, and a second abort followed. The unpatched run needed one abort, and passed with 14 s to spare.
 An abort for an outage now carries no corrections. The seed's round is then final after 106 s. Competing proposers
 on such slow links remain the largest part of that time.
+
+## Transfers that grow
+
+In the soak with 30 peers, of which 60% are outbound-only, a removal was unfinished after 45 rounds. A trace of the real
+peers showed the cause. Fragments have 12 KB there, so a transfer was one fragment: 0.2 s of round trips, then a pause of 0.7 s.
+The pacing took latency for load. A round took 25 s, and each of the frequent rebalances moved some of the work.
+
+| option | result |
+| --- | --- |
+| Remove a holder at once if the cell has many more fragments than slices | Not built: the spare ones are the margin for a loss of 30%. |
+| Copy from the leaving holder | Not built: 17 MB through its 1 Mbit/s take 136 s at the full rate (calculated). |
+| Spread the repairers by a second hash | Not built: it halves the largest share, and doubles the work that a rebalance moves (estimated). |
+| **Double a transfer until it lasts 1 s** | Chosen. It starts small whenever the queue was empty, so a few missed fragments queue no more than before. |
+
+Two smaller changes came with it, and were not measured alone. The result of a transfer is polled after a quarter of its age,
+not all of it. A rebuild of a final round asks for one spare fragment in four, where 4 spares for 2 slices had tripled its bytes.
+
+| seconds for each round that a wiped holder refills (simulated, two holders) | before | after |
+| --- | --- | --- |
+| 160 peers, 4,000 probes | 15.7, 16.9 | 2.9, 3.4 |
+| 30 peers, 12,000 probes | 10.4, 13.5 | 3.3, 3.7 |
+
+The second holder's sources still had the votes that they had rebuilt for the first. In the soak, the handover ended after 28 rounds.
+
+## Lost rounds
+
+A lost vote kept `first_missing_round` set until its round expired, and the rest of that round was never copied. A timeout
+would be wrong: while holders are offline, the next wipe can be the one that loses the round. So a peer whose transfer stalls
+asks the holders itself, and gives a vote or a closed set up only if each source that is still registered has answered.
+The search records who was silent. Asking the failure detector afterwards would miss a holder that has just returned.
+
+Labels are never given up, since a phone may have the last copy. But the backfill now moves on to later rounds.

@@ -36,3 +36,27 @@ The figures are in [measurements-0.1.0.md](measurements-0.1.0.md). No frame came
   gave 32 s and 2.8 MB on top of that. One run each.
 - Wrong guess: `FramesInTransit` has made `CatchUp._page_times` redundant. It drops only equal frames, and a page
   carries its sender's height. While rounds continue, each repeated request would queue another copy.
+
+## Changes travel up the router's tree
+
+Any peer can be a joining device's contact, and each contact addressed the proposer, so its fan-in grew with the fleet.
+A contact now addresses its cell's leader. Each level merges its children's requests and passes the proposer's verdict down.
+
+| option | result |
+| --- | --- |
+| Only joins use the tree, since an operator submits removals through one peer | Not built: two paths for one message. |
+| Only the proposer verifies signatures | Not built: one unsigned change would have the whole merged request refused. |
+| Wait 50 ms for the other children, then send at most every 2 s | Built first. On loopback a height can be shorter than that. |
+| **Send the first at once, and double the delay from 50 ms to 2 s** | Chosen. Each message has all changes, so that it also withdraws the others. |
+
+## One delay for a removal
+
+Seed 72001188 took 170 to 180 s for a removal, against 150 s. Both of its decisions had to abort a round with one vote, and
+the proposer counted the 60 s from the first request of each attempt. Joins already carried their age; removals now do too.
+An age alone would let an old change abort each new round at once, so it restarts with the round. The seed passes with the
+generator of `b31c2cf`.
+
+## The list of members
+
+`/v1/members` held the event loop for 0.19 to 0.24 s of CPU at 40,000 peers. It now yields every 500 members, and its
+longest step takes 0.016 s (three runs each, shared machine).

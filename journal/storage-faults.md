@@ -67,3 +67,18 @@ CPU time of a commit of one 500-byte row, 1,000 commits, alternately, on a busy 
 A network of 24 peers detected only 3 of 8 edits to placement constants: on loopback the peers correct their
 link rates, and small cells round most constants away. `tests/formats/test_placement.py` therefore pins the
 placement of 132 larger and smaller fleets, with digests from 0.1.0.
+
+## Can a flipped bit give a slice that decodes to other classes?
+
+| where | what detects it | test |
+| --- | --- | --- |
+| disk | the row's CRC-32, which covers its key | `test_any_damage_to_the_file_is_repaired_or_harmless` |
+| wire | the record's authentication tag | `test_frame_with_a_flipped_bit_is_not_delivered` |
+| parity | a rebuilt vote is compared with its id | `test_flipped_bit_in_the_parity_of_a_lost_slice_changes_no_tally`, which gives wrong labels without that comparison |
+| RAM | nothing | |
+
+A CRC-32 in each slice, over its bytes and its reference labels, was built. With it, a slice that was altered in a holder's
+memory was restored like a lost one. It was dropped: it costs 4 bytes a slice and a new stored format, and closes no class of
+fault, since a bit can flip in the count or in a merge just as well. The check that would cover those is linear: each voter
+hashes its vector as a sum over (probe, class), the cell's log records it, and the root compares the sum with the tally's. It
+was not built, because it changes the log and cannot tell which peer erred. Faulty RAM counts as a peer that lies.
