@@ -213,6 +213,23 @@ def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 
+def test_partition_does_not_use_up_the_timeout_of_a_handover():
+    simulation = start_network(5, Timing(repair_delay_seconds=60, measurement_interval_seconds=0))
+    run_round(simulation, range(5))
+    simulation.network.lost_types.add(FragmentsReply)
+    simulation.request_removal(simulation.nodes[0].process, range(1, 5))
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 30, "the first decision")
+    cut = simulation.cut_off_peers([0])
+    simulation.scheduler.advance_time(120)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(25)  # the first transfer after the heal is slow
+    simulation.network.lost_types.clear()
+    simulation.wait_until(lambda: len(simulation.registered) == 1, TIMEOUT_SECONDS, "the removal")
+    simulation.stop_peers(range(1, 5))
+
+    read_all_tallies(simulation)
+
+
 @pytest.mark.parametrize(("removed_count", "is_delayed"), [(2, False), (3, True)])
 def test_removal_waits_for_a_wiped_peer_only_if_the_cell_needs_it(removed_count, is_delayed):
     simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments

@@ -74,13 +74,13 @@ class Repair:
         self._label_budget = RepairBudget(environment)
         self._requested_round: int | None = None  # whose labels are being fetched
         self._label_cursor = 1
-        self._progress_time = self._clock.now  # of the handover from leaving peers
+        self._failure_seconds = 0.0  # spent on the handover in vain, since its last progress
 
     @property
     def is_taking_over(self) -> bool:
-        """Whether this peer still copies from leaving peers. Rounds that are lost do not count."""
-        deadline = self._progress_time + self._timing.repair_delay_seconds
-        return self._clock.now < deadline and self._queue.has_handover_work
+        """Whether this peer still copies from leaving peers, and has not long failed to."""
+        has_failed = self._failure_seconds >= self._timing.repair_delay_seconds
+        return not has_failed and self._queue.has_handover_work
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
@@ -93,7 +93,7 @@ class Repair:
         """`ended_store` is of the height that this peer has just left, if it took part."""
         queue, job = self._queue, self._job
         if queue.handle_decisions(ended_store):
-            self._progress_time, self._job = self._clock.now, None
+            self._failure_seconds, self._job = 0.0, None
         elif job is not None and (job.recovery is not None or job.height not in queue.rounds):
             self._job = None
         if self._job is None:
@@ -179,6 +179,7 @@ class Repair:
             self._record_progress(job.height)
             budget.end_transfer()
         elif budget.is_transfer_overdue:
+            self._record_failure(job)
             budget.reset_scale()
             self._queue.postpone_height(job.height)
             self._job = None
@@ -259,4 +260,11 @@ class Repair:
 
     def _record_progress(self, height: int) -> None:
         if self._queue.rounds[height] <= self._queue.handover_round:
-            self._progress_time = self._clock.now
+            self._failure_seconds = 0.0
+
+    def _record_failure(self, job: _Job) -> None:
+        """A partition or a pause proves nothing: the leaving holders may have the only copies."""
+        cut_off = self._history.epoch.layout.leaving & self._detector.suspected
+        if not any(cut_off & cell.rule.members for cell, _ in job.assignments):
+            timing = self._timing  # a transfer, and the pause after it
+            self._failure_seconds += timing.demand_lease_seconds + timing.max_retry_delay_seconds
