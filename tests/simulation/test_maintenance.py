@@ -214,13 +214,13 @@ def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
 
 
 def test_partition_does_not_use_up_the_timeout_of_a_handover():
-    simulation = start_network(5, Timing(repair_delay_seconds=60, measurement_interval_seconds=0))
+    simulation = start_network(5, Timing(repair_delay_seconds=120, measurement_interval_seconds=0))
     run_round(simulation, range(5))
     simulation.network.lost_types.add(FragmentsReply)
     simulation.request_removal(simulation.nodes[0].process, range(1, 5))
     simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 30, "the first decision")
     cut = simulation.cut_off_peers([0])
-    simulation.scheduler.advance_time(120)
+    simulation.scheduler.advance_time(240)
     simulation.network.remove_cut(cut)
     simulation.scheduler.advance_time(25)  # the first transfer after the heal is slow
     simulation.network.lost_types.clear()
@@ -228,6 +228,49 @@ def test_partition_does_not_use_up_the_timeout_of_a_handover():
     simulation.stop_peers(range(1, 5))
 
     read_all_tallies(simulation)
+
+
+def start_handover(lost_type, **settings):
+    """Have the only server leave, while its successor copies no `lost_type` of round 1."""
+    members = [build_member(index, accepts_inbound=index == 0) for index in range(5)]
+    simulation = start_network(members, FIXED_RATES, **settings)
+    for _ in range(4):
+        run_round(simulation, range(5))
+
+    def lose_messages(_, __, frame):
+        frame[:] = [
+            m for m in frame if type(m) is not lost_type or getattr(m, "round_number", 1) > 1
+        ]
+
+    simulation.hooks.on_send.insert(0, lose_messages)
+    join_peers(simulation, 1)
+    simulation.request_removal(simulation.nodes[5].process, [0])
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 30, "the first decision")
+    simulation.wait_for_catch_up(range(6), TIMEOUT_SECONDS)
+    return simulation, lose_messages
+
+
+@pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
+def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost_type):
+    simulation, lose_messages = start_handover(lost_type, retained_round_count=2)
+    simulation.stop_peers([0])
+    simulation.scheduler.advance_time(60)
+    assert 0 in simulation.registered
+
+    simulation.hooks.on_send.remove(lose_messages)
+    simulation.start_peers([0])
+    simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+    simulation.stop_peers([0])
+    simulation.clients[5].read_round(1)
+    read_tally(simulation, 5, 4)
+
+
+def test_server_that_fails_for_good_while_it_is_leaving_is_removed_after_the_timeout():
+    simulation, _ = start_handover(FragmentsReply)
+    simulation.stop_peers([0])
+
+    timeout = FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS
+    simulation.wait_until(lambda: 0 not in simulation.registered, timeout, "the removal")
 
 
 @pytest.mark.parametrize(("removed_count", "is_delayed"), [(2, False), (3, True)])

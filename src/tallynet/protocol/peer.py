@@ -224,7 +224,8 @@ class Peer:
         if self._attempt is not None:
             self._attempt.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
-            self._repair.check_timeouts()
+            heartbeats = self._heartbeats
+            self._repair.check_timeouts(not (heartbeats.lacks_quorum or heartbeats.is_isolated))
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
     def has_effects(self, deadline: float) -> bool:

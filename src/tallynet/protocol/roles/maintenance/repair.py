@@ -74,13 +74,24 @@ class Repair:
         self._label_budget = RepairBudget(environment)
         self._requested_round: int | None = None  # whose labels are being fetched
         self._label_cursor = 1
-        self._failure_seconds = 0.0  # spent on the handover in vain, since its last progress
+        self._failure_seconds = 0.0  # since the last progress of the handover, with a quorum
+        self._check_time = self._clock.now
 
     @property
     def is_taking_over(self) -> bool:
         """Whether this peer still copies from leaving peers, and has not long failed to."""
         has_failed = self._failure_seconds >= self._timing.repair_delay_seconds
-        return not has_failed and self._queue.has_handover_work
+        return not has_failed and self._has_handover_work
+
+    @property
+    def _has_handover_work(self) -> bool:
+        """The proposer cannot see the labels of a leaving peer that is down."""
+        is_source_down = (
+            self._has_share and self._history.epoch.layout.leaving & self._detector.suspected
+        )
+        return self._queue.has_handover_work or bool(
+            is_source_down and self._labels.find_missing_round()
+        )
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
@@ -108,9 +119,13 @@ class Repair:
         if self._job is not None and self._job.recovery is not None:
             self._job.recovery.handle_reply(sender, reply)
 
-    def check_timeouts(self) -> None:
+    def check_timeouts(self, has_quorum: bool) -> None:
         if not self._has_share:
             return
+        # A partition or a pause must not use up the timeout: the only copies may be leaving.
+        seconds, self._check_time = self._clock.now - self._check_time, self._clock.now
+        if has_quorum and self._history.epoch.layout.leaving and self._has_handover_work:
+            self._failure_seconds += min(seconds, self._timing.max_retry_delay_seconds)
         self._backfill_labels()
         self._queue.check_timeouts()
         if not self._queue.rounds:
@@ -179,7 +194,6 @@ class Repair:
             self._record_progress(job.height)
             budget.end_transfer()
         elif budget.is_transfer_overdue:
-            self._record_failure(job)
             budget.reset_scale()
             self._queue.postpone_height(job.height)
             self._job = None
@@ -261,10 +275,3 @@ class Repair:
     def _record_progress(self, height: int) -> None:
         if self._queue.rounds[height] <= self._queue.handover_round:
             self._failure_seconds = 0.0
-
-    def _record_failure(self, job: _Job) -> None:
-        """A partition or a pause proves nothing: the leaving holders may have the only copies."""
-        cut_off = self._history.epoch.layout.leaving & self._detector.suspected
-        if not any(cut_off & cell.rule.members for cell, _ in job.assignments):
-            timing = self._timing  # a transfer, and the pause after it
-            self._failure_seconds += timing.demand_lease_seconds + timing.max_retry_delay_seconds

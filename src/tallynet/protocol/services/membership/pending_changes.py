@@ -164,7 +164,8 @@ class PendingChanges:
             self._outbox.count_mark(Mark.REMOVAL_REFUSED)
             return unregistered, NO_PEERS
         servers = _select_inbound(registry, fleet.reachable)
-        leaving = servers - after.indices
+        # One that fails while it is leaving may return with data that no other peer has yet.
+        leaving = (servers | self._leaving) - after.indices
         unfinished = (fleet.taking_over | (servers - fleet.responders.members)) & after.indices
         if leaving and (
             leaving - self._leaving
