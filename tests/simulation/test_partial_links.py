@@ -6,6 +6,7 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.cell_log import CellClosed
+from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -50,6 +51,19 @@ def test_backup_admits_the_voters_of_a_leader_that_reaches_too_few_holders():
 
     assert {backup, *others} <= run_round(simulation, range(15)).counted.keys()
     assert list_abort_reasons(simulation) == []
+
+
+def test_voter_leaves_a_delegate_that_only_it_reaches():
+    members = [build_member(index, accepts_inbound=index < 5) for index in range(10)]
+    simulation = start_network(members, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.cells[0]
+    delegates = get_delegates(epoch.layout, cell, epoch.height)
+    voter = next(p for p in range(5, 10) if delegates[p] != cell.get_first_leader(epoch.height))
+    others = cell.voters - PeerSet.from_indices([voter, delegates[voter]])
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([delegates[voter]]), others))
+
+    assert voter in run_round(simulation, [voter, *list(others)[:5]]).counted
 
 
 @pytest.mark.parametrize("fault", ["restart", "silent loss", "silent loss of the standby too"])

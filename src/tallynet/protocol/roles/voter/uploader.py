@@ -1,6 +1,7 @@
 """Hands this peer's vote to the peer that disperses it: a delegate, or this peer itself."""
 
 import itertools
+import math
 from collections.abc import Callable, Iterator
 
 from tallynet.protocol.chain.history import Epoch
@@ -45,6 +46,7 @@ class Uploader:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
+        self._timing = environment.identity.timing
         self._detector = detector
         self._height = epoch.height
         self._member = epoch.registry.members[self._index]
@@ -53,6 +55,8 @@ class Uploader:
         self._bases = bases
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
+        self._stall_time = math.inf  # from when that delegate has had enough time
+        self._failed_delegates: set[int] = set()  # reachable, but not from the cell's leader
         self._upload_count = 0
         self._upload_time = self._clock.now
         self._layout = epoch.layout
@@ -95,6 +99,9 @@ class Uploader:
         seconds = byte_count * 8 / 1000 / get_uplink_kbps(self._member)
         ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
         self._detector.delay_ping(delegate, ping_delay_seconds)
+        self._stall_time = (
+            self._clock.now + ping_delay_seconds + self._timing.takeover_delay_seconds
+        )
         self._upload_count += 1
 
     def list_first_delegates(self) -> list[int]:
@@ -106,6 +113,9 @@ class Uploader:
         self._detector.adopt_suspicions(request.unreachable)
         if self._delegate == self._index:
             self._disperser.handle_request(self._index, request)
+        elif self._delegate is not None and self._has_delegate_failed(self._delegate, request):
+            self._failed_delegates.add(self._delegate)
+            self.handle_upload_request(self._delegate, UploadRequest(self._height))
         elif self._delegate is not None:
             self._outbox.send_message(self._delegate, request)
 
@@ -116,6 +126,12 @@ class Uploader:
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
 
+    def _has_delegate_failed(self, delegate: int, request: DispersalRequest) -> bool:
+        """Return whether a leader that reaches most holders has long missed it and the vote."""
+        is_leader_connected = 2 * len(request.unreachable) < len(self._cell.holders)
+        is_due = self._clock.now >= self._stall_time
+        return is_due and is_leader_connected and delegate in request.unreachable
+
     def _probe_standby(self, is_small: bool) -> None:
         """Call it before the upload, behind which the probe would wait."""
         delegates = filter(self._detector.watch_peer, self._iterate_delegates(is_small))
@@ -125,7 +141,8 @@ class Uploader:
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
             yield self._delegate
-        delegates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+        candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
+        delegates = (peer for peer in candidates if peer not in self._failed_delegates)
         if needs_delegate(self._member, self._cell):
             yield from delegates
         elif (is_small or has_low_bandwidth(self._member)) and (
