@@ -53,15 +53,18 @@ def test_backup_admits_the_voters_of_a_leader_that_reaches_too_few_holders():
     assert list_abort_reasons(simulation) == []
 
 
-def test_voter_leaves_a_delegate_that_only_it_reaches():
+@pytest.mark.parametrize("reaches_leader", [False, True])
+def test_voter_leaves_a_delegate_that_reaches_too_few_holders(reaches_leader):
     members = [build_member(index, accepts_inbound=index < 5) for index in range(10)]
     simulation = start_network(members, FIXED_RATES)
     epoch = simulation.chain.epoch
     cell = epoch.layout.cells[0]
     delegates = get_delegates(epoch.layout, cell, epoch.height)
-    voter = next(p for p in range(5, 10) if delegates[p] != cell.get_first_leader(epoch.height))
+    leader = cell.get_first_leader(epoch.height)
+    voter = next(peer for peer in range(5, 10) if delegates[peer] != leader)
     others = cell.voters - PeerSet.from_indices([voter, delegates[voter]])
-    simulation.network.cuts.append(Cut(PeerSet.from_indices([delegates[voter]]), others))
+    blocked = others - PeerSet.from_indices([leader] if reaches_leader else [])
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([delegates[voter]]), blocked))
 
     assert voter in run_round(simulation, [voter, *list(others)[:5]]).counted
 

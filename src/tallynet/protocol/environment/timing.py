@@ -174,6 +174,11 @@ class Timing:
         return self.abort_timeout_seconds / 2
 
     @property
+    def delegate_timeout_seconds(self) -> float:
+        """A voter leaves a reachable delegate whose fragments have not arrived in this time."""
+        return 4 * self.takeover_delay_seconds
+
+    @property
     def leader_abort_timeout_seconds(self) -> float:
         """The same if the cell's holders are reachable: a backup leader may reach them too."""
         return 2 * self.takeover_delay_seconds

@@ -55,8 +55,8 @@ class Uploader:
         self._bases = bases
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
-        self._stall_time = math.inf  # from when that delegate has had enough time
-        self._failed_delegates: set[int] = set()  # reachable, but not from the cell's leader
+        self._arrival_time = math.inf  # of that upload, at the latest
+        self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
         self._upload_count = 0
         self._upload_time = self._clock.now
         self._layout = epoch.layout
@@ -99,9 +99,7 @@ class Uploader:
         seconds = byte_count * 8 / 1000 / get_uplink_kbps(self._member)
         ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
         self._detector.delay_ping(delegate, ping_delay_seconds)
-        self._stall_time = (
-            self._clock.now + ping_delay_seconds + self._timing.takeover_delay_seconds
-        )
+        self._arrival_time = self._clock.now + ping_delay_seconds
         self._upload_count += 1
 
     def list_first_delegates(self) -> list[int]:
@@ -127,10 +125,12 @@ class Uploader:
             self._clock.schedule_check(self._clock.now)
 
     def _has_delegate_failed(self, delegate: int, request: DispersalRequest) -> bool:
-        """Return whether a leader that reaches most holders has long missed it and the vote."""
+        """Return whether a leader that reaches most holders has long missed the vote."""
         is_leader_connected = 2 * len(request.unreachable) < len(self._cell.holders)
-        is_due = self._clock.now >= self._stall_time
-        return is_due and is_leader_connected and delegate in request.unreachable
+        timeout = self._timing.delegate_timeout_seconds  # it may only be overloaded
+        if delegate in request.unreachable:
+            timeout = self._timing.takeover_delay_seconds
+        return is_leader_connected and self._clock.now >= self._arrival_time + timeout
 
     def _probe_standby(self, is_small: bool) -> None:
         """Call it before the upload, behind which the probe would wait."""
