@@ -22,3 +22,10 @@ Afterwards, seven runs with pauses had no failure; four of them included the dem
   becomes orphaned while one member is stopped, so the pauses caused that.
 - An integer `straggler_timeout_seconds` changes the genesis digest when a peer decodes it as a float.
   `create_cluster` converts it; the runtime's test support does not.
+
+## `test_device_joins_a_running_cluster`
+
+It failed twice under load, and the output was not kept. It did not fail again in 72 runs of `b31c2cf` with six at a time on one
+core, nor in 80 runs with a peer stopped for up to 2.8 s every 2 s. So the cause is unknown. By reading, it needs the test or the
+device to stall for seconds: a cell waits only 2 s for an outbound-only voter that has not dialled its leader, and an idle
+gap of 6 s lets an abort register the device, after which the round waits for its vote.

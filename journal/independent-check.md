@@ -262,7 +262,9 @@ All machines had 3 cores. The 160 peers ran in two sites, 80 ms apart, with 0.5%
 None of these runs aborted an attempt, although step 5 was meant to. So only `carry_over` and the simulator
 exercised the carry-over of votes.
 
-## Still open
+## Open at `b31c2cf`
+
+[maintenance.md](maintenance.md) and [membership.md](membership.md) have the fixes of all four.
 
 - **A handover on slow links takes minutes.** With 30 peers, the cell has under 12 holders and can spare none, so 55
   rounds of fragments must be recreated at a quarter of the link. On `4d26b70` most were, 205 s after the removal

@@ -112,3 +112,16 @@ asks the holders itself, and gives a vote or a closed set up only if each source
 The search records who was silent. Asking the failure detector afterwards would miss a holder that has just returned.
 
 Labels are never given up, since a phone may have the last copy. But the backfill now moves on to later rounds.
+
+## Two ways in which a handover lost tallies
+
+A generator that removes peers during crashes and partitions failed once in 248 runs, with a repair delay of 3 s. The
+delay was not the only cause.
+
+| fault | evidence | fix |
+| --- | --- | --- |
+| The handover's timeout ran during a partition, so the removal could follow the heal at once. | Tallies were lost in 2 of 16 runs in which 4 of 5 servers leave; now in 0 of 40. | Only time with a quorum counts, and a pause of the process counts as 8 s. |
+| A leaving peer that was unreachable for a moment was removed like a dead one. | Found by reading. The only server restarted, and was removed with its tallies and labels. | It stays leaving until the others have finished or timed out. |
+
+The first fix at first counted only failures while the leaving holders were reachable. With the second, a peer that dies
+while it is leaving would then never have been removed. A peer that is already down when its removal is submitted is still removed at once.

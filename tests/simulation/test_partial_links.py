@@ -65,8 +65,9 @@ def test_voter_leaves_a_delegate_that_reaches_too_few_holders(reaches_leader):
     others = cell.voters - PeerSet.from_indices([voter, delegates[voter]])
     blocked = others - PeerSet.from_indices([leader] if reaches_leader else [])
     simulation.network.cuts.append(Cut(PeerSet.from_indices([delegates[voter]]), blocked))
+    admit_votes(simulation, [voter])
 
-    assert voter in run_round(simulation, [voter, *list(others)[:5]]).counted
+    assert voter in run_round(simulation, others).counted
 
 
 @pytest.mark.parametrize("fault", ["restart", "silent loss", "silent loss of the standby too"])
