@@ -108,3 +108,26 @@ def test_shared_suspicion_of_a_peer_that_has_returned_is_ignored(parts):
     run_ticks(parts, SUSPICION_SECONDS)
     parts.detector.adopt_suspicions(PeerSet.from_indices([1]))
     assert parts.detector.watch_peer(1)
+
+
+def test_lag_of_this_process_lengthens_the_hedge_timeout_for_a_while(parts):
+    detector = parts.detector
+    detector.record_message(1)
+    detector.start_round_trip(1)
+    detector.end_round_trip(1)
+    timeouts = [detector.hedge_timeout_seconds]
+    for lag_seconds in (0.01, 0.1, 3_600):
+        detector.record_lag(lag_seconds)
+        timeouts.append(detector.hedge_timeout_seconds)
+    parts.begin_check(parts.clock.now + 600)
+    detector.record_lag(0)
+
+    assert timeouts[0] == timeouts[1] == detector.hedge_timeout_seconds
+    assert timeouts[1] < timeouts[2] < timeouts[3] == parts.timing.initial_hedge_timeout_seconds
+
+
+def test_check_that_is_requested_for_a_past_time_is_not_late(parts):
+    parts.begin_check(parts.clock.now + 100)
+    parts.clock.schedule_check(parts.clock.now - 50)
+    parts.clock.advance_time(parts.clock.now + 0.25)
+    assert parts.clock.begin_check() == 0.25

@@ -201,7 +201,7 @@ class Peer:
 
     def handle_timeout(self, now: float) -> None:
         self._clock.advance_time(now)
-        self._clock.begin_check()
+        self._detector.record_lag(self._clock.begin_check())
         if self._is_write_stalled:
             self._outbox.count_mark(Mark.WRITE_STALLED)
             self._clock.schedule_tick()

@@ -48,12 +48,14 @@ class PeerClock:
     def read_unix_time(self) -> float:
         return max(0.0, self.now if self._read_unix_time is None else self._read_unix_time())
 
-    def begin_check(self) -> None:
-        self.deadline = math.inf
+    def begin_check(self) -> float:
+        """Return by how many seconds the check is late."""
+        deadline, self.deadline = self.deadline, math.inf
+        return max(0.0, self.now - deadline)
 
     def schedule_check(self, time: float) -> None:
         if time < self.deadline:
-            self.deadline = time
+            self.deadline = min(self.deadline, max(time, self.now))  # a past time is no lag
 
     def schedule_tick(self) -> None:
         self.schedule_check(self.now + self._tick_interval_seconds)

@@ -207,6 +207,9 @@ class FailureDetector:
         if peer in self._heard_times and peer not in self.suspected:
             self._ping_times.setdefault(peer, self._clock.now)
 
+    def record_lag(self, seconds: float) -> None:
+        self._round_trips.add_lag(seconds, self._clock.now)
+
     def end_round_trip(self, peer: int) -> None:
         if (time := self._ping_times.pop(peer, None)) is not None:
             self._round_trips.add_sample(self._clock.now - time)

@@ -107,6 +107,11 @@ class TaskGraph:
     def root(self) -> Task:
         return Task(len(self._stages) - 1, 0, 0)
 
+    @cached_property
+    def count_fanout(self) -> int:
+        """The number of tasks among which a COUNT task's output is split."""
+        return len(self.list_consumers(Task(0, 0, 0)))
+
     @property
     def tally_part_starts(self) -> list[int]:
         return self._stages[self._tally_stage].part_bounds[:-1]

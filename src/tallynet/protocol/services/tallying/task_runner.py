@@ -34,6 +34,9 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally, merge_tallies
 from tallynet.tally.vector import DecodeError
 
+# With more consumers for each count, as above 9 cells, the pings that probe them in advance delay
+# every round. A lost one is then found by the requests. See journal/scale-real.md.
+MAX_PROBED_CONSUMER_COUNT = 3
 MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
 
 _Vote = tuple[int, VoteId]  # with its voter
@@ -115,7 +118,7 @@ class TaskRunner:
 
     def probe_consumers(self, closing_time: float) -> None:
         """Push each output to a substitute too, if its consumer is silent since `closing_time`."""
-        if self._store.allows_hedges:
+        if self._store.allows_hedges and self._graph.count_fanout <= MAX_PROBED_CONSUMER_COUNT:
             self._closing_time = closing_time
             for job in list(self._jobs.values()):
                 self._push_output(job)
