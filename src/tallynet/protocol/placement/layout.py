@@ -161,6 +161,7 @@ class LazyCells:
     def __init__(self, placement: Placement, is_available: Mask) -> None:
         self._placement = placement
         self._is_available = is_available
+        self._is_preferred = is_available & placement.is_preferred_holder
         self._cells: dict[int, Cell] = {}
 
     def __len__(self) -> int:
@@ -177,8 +178,7 @@ class LazyCells:
 
     def _build_cell(self, index: int) -> Cell:
         placement, is_available = self._placement, self._is_available
-        voters = placement.list_voters(index)
-        is_preferred = is_available & placement.is_preferred_holder
+        voters, is_preferred = placement.list_voters(index), self._is_preferred
         peers = _swap_unavailable(voters, placement.high_bandwidth_count, is_preferred)
         # A parity holder has no task, so it can change its index without a new connection.
         peers = _swap_unavailable(peers, placement.slice_count, is_preferred)

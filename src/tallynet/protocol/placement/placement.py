@@ -107,6 +107,9 @@ class Placement:
         for group in (holders, others):
             group = group[_sort_stably(strata[group])]
             self.cell_indices[group] = _assign_cells(strata[group], self.cell_count)
+        # A MERGE executor lists the voters of 32 cells while the round waits for it.
+        cell_type = np.min_scalar_type(self.cell_count)
+        self._cells_by_rank = self.cell_indices[self._by_rank].astype(cell_type)
         self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
         is_holder = np.zeros(limit, np.bool_)
         is_holder[holders] = True
@@ -124,7 +127,7 @@ class Placement:
 
     def list_voters(self, cell_index: int) -> Indices:
         """Return the voters of a cell, fastest first."""
-        voters: Indices = self._by_rank[self.cell_indices[self._by_rank] == cell_index]
+        voters: Indices = self._by_rank[self._cells_by_rank == cell_index]
         return voters
 
     def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:

@@ -57,6 +57,7 @@ class _Broadcast:
     source: int = 0  # of the request or the last chunk
     transfer_time: float = -math.inf  # when a chunk last reached this node or a child
     reply_time: float = math.inf  # finite while there are replies to pass on
+    is_delivery_due: bool = False
     servers: dict[int, int] = field(default_factory=dict)  # by child node
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
     # Children that probably have the proposal. They get chunks only after a reply that lacks some.
@@ -208,7 +209,11 @@ class Relay:
             for child, server in broadcast.servers.items():
                 self._send_chunks(broadcast, child, server, start=chunk.index)
                 broadcast.retries.postpone_send(child)
-            self._deliver_request(broadcast)
+            if broadcast.servers and broadcast.chunks.is_complete:
+                broadcast.is_delivery_due = True  # the last chunk leaves before labels are decoded
+                self._clock.schedule_check(self._clock.now)
+            else:
+                self._deliver_request(broadcast)
 
     def handle_reply(self, sender: int, message: RelayReply) -> None:
         broadcast = self._broadcasts.get(self._layout.get_parent_node(message.node))
@@ -236,6 +241,9 @@ class Relay:
 
     def check_timeouts(self) -> None:
         for broadcast in list(self._broadcasts.values()):
+            if broadcast.is_delivery_due:
+                broadcast.is_delivery_due = False
+                self._deliver_request(broadcast)
             if broadcast.pending_nodes and (
                 broadcast.node == ROOT_NODE or self._clock.now < broadcast.expiry
             ):
