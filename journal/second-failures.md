@@ -42,6 +42,7 @@ who has which role, so single rounds do not compare.
 | the second failures, and the polls | 6 | 2.83 | 2.81 | 3.40 | 21.6 |
 | early probes, chunks in turn, stale connections | 12 | 2.62 | 2.81 | 3.95 | 23.2 |
 | fast spares, and moved voters | 10 | 2.54 | 2.57 | 3.24 | 17.4 |
+| all, on the unused seeds 4 to 6 | 12 | 2.41 | 2.41 | 2.68 | 20.8 |
 
 ## What failed
 
