@@ -9,7 +9,13 @@ from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellRequest
-from tallynet.protocol.messages.dispersal import AdmitRequest, CellView, DispersalRequest, Upload
+from tallynet.protocol.messages.dispersal import (
+    AdmitRequest,
+    CellView,
+    DispersalRequest,
+    StoreFragments,
+    Upload,
+)
 from tallynet.protocol.messages.history import Decided
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import CellReport, InputLost
@@ -352,3 +358,35 @@ def test_leader_redirects_no_fragment_while_the_first_holders_return():
     placements = [item for _, _, request in requests for item in request.placements.items()]
     assert placements
     assert all(holder == cell.holders[index] for index, holder in placements)
+
+
+def test_reported_peer_that_no_leader_lists_any_more_is_not_skipped():
+    simulation, cell, _ = start_voting()
+    process = simulation.nodes[cell.holders[0]].process
+    first, second = cell.holders[1:3]
+    process.peer._detector.adopt_suspicions(PeerSet.from_indices([first]))
+    process.peer._detector._heard_times.pop(first, None)
+    store, now = process.peer._height_states.get_store(2), process.peer._clock.now
+
+    assert store.select_source([first, second], None, now, NO_PEERS) == first
+    assert store.select_source([first, second], None, now, PeerSet.from_indices([first])) == second
+
+
+def test_backoff_of_a_dispersal_request_starts_again_after_progress():
+    simulation, cell, _ = start_voting()
+    *_, voter = cell.iterate_leaders(2)
+    missed_holders = set(cell.holders) - {voter}
+
+    def lose_fragments(_, destination, frame):
+        if destination in missed_holders:
+            frame[:] = [item for item in frame if type(item) is not StoreFragments]
+
+    simulation.hooks.on_send.insert(0, lose_fragments)
+    submit_votes(simulation, [voter])
+    simulation.scheduler.advance_time(20)  # the backoff reaches its limit
+    missed_holders = set(sorted(missed_holders)[:8])
+    requests = record_messages(simulation, DispersalRequest)
+    simulation.wait_until(lambda: bool(requests), TIMEOUT_SECONDS, "a request")
+    simulation.scheduler.advance_time(FIXED_RATES.max_retry_delay_seconds - 1)
+
+    assert len(requests) > 1

@@ -14,6 +14,8 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId, combine_vote_ids
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
+PROGRESS_STEP_COUNT = 8
+
 
 @dataclass(slots=True)
 class _Receipts:
@@ -122,7 +124,10 @@ class DispersalTracker:
             if receipts.own_bitmap:
                 timeout = self._timing.receipt_timeout_seconds
             is_stalled = self._clock.now > receipts.progress_time + timeout
-            if is_stalled and self._retries.should_transmit(voter, announcer):
+            # The backoff starts again once many holders have returned or stored their fragments.
+            counts = (len(self._unreachable), receipts.own_bitmap.bit_count())
+            key = (voter, *(PROGRESS_STEP_COUNT * n // len(self._cell.holders) for n in counts))
+            if is_stalled and self._retries.should_transmit(key, announcer):
                 skipped_bitmap = self._get_durable_bitmap(receipts)
             elif (
                 self._reachable_bitmap.bit_count() < self._cell.required_fragment_count

@@ -111,8 +111,7 @@ class VoteStore:
         detector, iterator, allows_hedges = self._detector, iter(candidates), self.allows_hedges
         if (first := next(iterator, None)) is None:
             return None
-        if first in detector.suspected and not self._is_absent(first, wait_start, absent):
-            detector.watch_peer(first)
+        if not (detector.watch_peer(first) or self._is_absent(first, wait_start, absent)):
             return first
         candidates = itertools.chain([first], iterator)
         return detector.select_substitute(
@@ -241,7 +240,10 @@ class VoteStore:
         current = self._history.epoch
         if self.epoch.height < current.height and peer not in current.layout.reachable:
             return True
-        return self._clock.check_deadline(wait_start + self._timing.ping_timeout_seconds)
+        timeout = self._timing.ping_timeout_seconds
+        if self.allows_hedges:
+            timeout = self._detector.hedge_timeout_seconds
+        return self._clock.check_deadline(wait_start + timeout)
 
     def _create_fetch(self, cell: Cell) -> Fetch:
         height = self.epoch.height
