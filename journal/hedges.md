@@ -104,18 +104,4 @@ Calling the first two *unsuspected* candidates would shorten that. It was reject
 notice nothing, and the third leader cannot tell that case from a reset, so it would drop their votes. Watching the
 leaders would undo the idle phone's savings.
 
-second-failures.md continues from here.
-
-## The heal of a partition is still slow
-
-`partition_heal`, round 2, at 200 peers: the labels arrive 34 s after the heal, against a target of 10 s.
-
-| seconds | what happens |
-| --- | --- |
-| 14 | Incompressible votes are dispersed again, for the holders that were cut off. Thin voters upload to a second delegate, 3 s each. |
-| 8 | Slices that reached only substitutes are rebuilt. Each rebuild moves a whole vote, 4.8 V a peer in all. |
-| 12 | Messages queue for 3 s, so a second proposer starts. Its phase 1 carries the labels back up the tree. |
-
-Pausing background repair while a peer's link is busy gave 27 s in that round, and 9.5 s in place of 11.3 s in round 4.
-It was not kept: a round without a quorum would suspend the repair for as long as it lasts. The rebuilds
-are the root cause. Substitutes should hand their fragments back to the returning holders instead, which is not built.
+second-failures.md continues from here, and recovery.md covers mass dropouts and partitions.
