@@ -35,12 +35,12 @@ Calculated for incompressible votes, a cell of 125 voters and 100 holders, and 5
 
 | fault | roofline | before | after |
 | --- | --- | --- | --- |
-| 30% killed after the last acknowledgement | 7.0 | 10.0 | K1 |
-| the same, silent | 13.0 | 27.5 | V1 |
-| 30% killed half-way | 9.8 | 14.0 | K2 |
-| the same, silent | 15.8 | 24.1 | V2 |
-| 50/50 from the start | 5.8 | 16.2 | P2 |
-| 50/50 after the last acknowledgement | 3.3 | 12.9 | P4 |
+| 30% killed after the last acknowledgement | 7.0 | 10.0 | 8.3 |
+| the same, silent | 13.0 | 27.5 | 15.6 |
+| 30% killed half-way | 9.8 | 14.0 | 10.9 |
+| the same, silent | 15.8 | 24.1 | 16.0 |
+| 50/50 from the start | 5.8 | 16.2 | 7.8 |
+| 50/50 after the last acknowledgement | 3.3 | 12.9 | 4.3 |
 
 So the targets of 10 and 15 s for a silent loss are below the roofline, as long as a suspicion takes 6 s.
 
@@ -74,6 +74,7 @@ Each row adds to those above it.
 | A poll without a quorum restarts with the cells' suspicions | silent at the end, seed 2 | 18.7 | 15.4 |
 | No redirection for 2 s after a leader was blocked; views go to all holders again | 50/50 from the start | 8.5 s, 18 V | 7.9 s, 15 V |
 | The backoff of `DispersalRequest` restarts after progress | the `keyboard` case, three seeds | 9.2, 12.0, 9.7 | 8.8, 9.4, 9.7 |
+| A source with 0.5 s of labels queued defers a `HistoryRequest`, and the requester pings two workers | 50/50 while 30% are a round behind; worst upload | 12.4 s, 59 V | 10.6 s, 34 V |
 
 `live_fleet` at 250 peers, two seeds, had medians of 3.44 and 1.90 s before the first five rows, and 3.19 and 1.87 s after.
 
@@ -104,7 +105,7 @@ abort timeout; the loss must now be reported again after it. And a `Decided` mes
 - A closed cell could suspect after a few round trips, since no vote is at stake. That would save 3 s, and was not built: on saturated
   cores it would share wrong suspicions, which caused the one collapse so far.
 - After a heal, the leader waits for receipts and 2 s of silence before it has fragments sent again.
-- A returning peer fetches the missed labels from the first peer that it hears, which is its cell's leader: 12 to 15 V.
+- A fast delegate on a small side of a partition disperses for many voters, twice: up to 13 V.
 - A relay that serves two or three nodes sends 12 to 18 V of labels.
 - Round 2 of `mass_dropout` runs on the placement of the 70% that survived round 1, with 3.6 V of fragments for each vote.
 - Real peers share their cores. Recovery about doubles the protocol's CPU time in a round, which the figures above omit.

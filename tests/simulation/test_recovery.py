@@ -16,7 +16,8 @@ from tallynet.protocol.messages.dispersal import (
     StoreFragments,
     Upload,
 )
-from tallynet.protocol.messages.history import Decided
+from tallynet.protocol.messages.history import Decided, HistoryPage
+from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import CellReport, InputLost
 from tallynet.protocol.messages.tallying import (
@@ -27,6 +28,7 @@ from tallynet.protocol.messages.tallying import (
     TaskResult,
 )
 from tallynet.protocol.placement import delegation
+from tallynet.protocol.roles.maintenance import catch_up
 from tallynet.protocol.services.routing import chunked_request, relay
 from tallynet.protocol.services.tallying import reconstruction
 from tallynet.simulation.network import Cut
@@ -283,7 +285,7 @@ def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
 
 
 def test_large_proposal_goes_to_a_spare_and_not_to_the_standby(monkeypatch):
-    monkeypatch.setattr(relay, "LARGE_CHUNK_COUNT", 0, raising=False)
+    monkeypatch.setattr(relay, "LARGE_CHUNK_COUNT", 0)
     simulation = start_network_with_chunks()
     layout = simulation.chain.epoch.layout
     node = layout.get_child_nodes(0)[0]
@@ -390,3 +392,18 @@ def test_backoff_of_a_dispersal_request_starts_again_after_progress():
     simulation.scheduler.advance_time(FIXED_RATES.max_retry_delay_seconds - 1)
 
     assert len(requests) > 1
+
+
+def test_peers_that_ask_one_busy_source_get_the_labels_from_others(monkeypatch):
+    monkeypatch.setattr(catch_up, "get_uplink_kbps", lambda _: 0.02)
+    simulation = start_network(PEER_COUNT, FIXED_RATES)
+    source, *_ = ranked = list(simulation.chain.epoch.layout.ranked)
+    cut = simulation.cut_off_peers(returning := ranked[-6:])
+    run_round(simulation, ranked[:-6])
+    simulation.network.remove_cut(cut)
+    pages = record_messages(simulation, HistoryPage)
+    for peer in returning:
+        deliver_message(simulation, source, peer, Ping(3))
+    simulation.wait_for_catch_up(returning, TIMEOUT_SECONDS)
+
+    assert sum(sender == source and page.labels is not None for sender, _, page in pages) <= 2

@@ -15,13 +15,19 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import (
     DECISIONS_PER_PAGE,
     Decided,
+    EncodedLabels,
     HistoryPage,
     HistoryRequest,
 )
+from tallynet.protocol.placement.placement import get_uplink_kbps
 from tallynet.protocol.records.decision import Decision, Final
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
 SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
+# A heal makes many peers ask the first one that they hear, which is their cell's leader. With this
+# many seconds of labels on its uplink, a source defers a request, and the requester pings others.
+MAX_QUEUED_LABEL_SECONDS = 0.5
+ALTERNATIVE_SOURCE_COUNT = 2
 
 
 class CatchUp:
@@ -51,6 +57,8 @@ class CatchUp:
         self._gossip_time = math.inf  # finite while this peer is waiting
         self._source: int | None = None
         self._source_height = 0
+        self._busy_source: int | None = None  # it has deferred the last request
+        self._idle_time = -math.inf  # when this peer's uplink has sent the labels of its pages
         self._request_time = math.inf
         self._buffered: list[Decision] = []
         self._retries = detector.create_retries()
@@ -61,12 +69,13 @@ class CatchUp:
     def reset_progress(self) -> None:
         """Forget what referred to the height that the peer has just left."""
         self._buffered, self._retries = [], self._detector.create_retries()
+        self._busy_source = None
         if self._source_height <= self._history.height:
             self._source, self._request_time = None, math.inf
 
     def handle_higher_height(self, sender: int, height: int, delay: float) -> None:
         """Fetch after `delay` seconds, unless the relay tree delivers the decision first."""
-        if self._source is None or self._source in self._detector.suspected:
+        if self._source in (None, self._busy_source) or self._source in self._detector.suspected:
             self._source, self._source_height = sender, height
         self._request_time = min(self._request_time, self._clock.now + delay)
         self._clock.schedule_check(self._request_time)
@@ -82,13 +91,15 @@ class CatchUp:
             return
         start = max(1, request.start_height)
         decisions, change_count = self._read_page(start)
+        labels, is_last = None, start + len(decisions) == history.height
+        if is_last and request.last_final_round < history.last_final_round:
+            if self._idle_time > self._clock.now + MAX_QUEUED_LABEL_SECONDS:
+                decisions = []
+            else:
+                labels = self._export_labels(request.last_final_round)
         if decisions:
             delay = self._timing.max_retry_delay_seconds + change_count * SECONDS_PER_CHANGE
             self._page_times[key] = self._clock.now + delay
-        labels, is_last = None, start + len(decisions) == history.height
-        if is_last and request.last_final_round < history.last_final_round:
-            has_previous = request.last_final_round == history.last_final_round - 1
-            labels = self._labels.export_labels(history.last_final_round, has_previous)
         self._outbox.send_message(sender, HistoryPage(self._history.height, decisions, labels))
 
     def list_claims(self, page: HistoryPage) -> list[Claim]:
@@ -101,7 +112,9 @@ class CatchUp:
         return list_claims(self._history.keyring.apply_orders(orders), decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
-        if not page.decisions and sender == self._source:  # it has lost its disk since
+        if not page.decisions and sender == self._source and page.height > self._next_height:
+            self._search_other_source()
+        elif not page.decisions and sender == self._source:  # it has lost its disk since
             self._source, self._request_time = None, math.inf
         for decision in page.decode_decisions():
             if decision.height == self._next_height:
@@ -154,6 +167,23 @@ class CatchUp:
             if change_count >= CHANGES_PER_PAGE:
                 break
         return decisions, change_count
+
+    def _export_labels(self, known_round: int) -> EncodedLabels | None:
+        last_round = self._history.last_final_round
+        labels = self._labels.export_labels(last_round, known_round == last_round - 1)
+        member = self._history.epoch.registry.members.get(self._index)
+        if labels is not None and member is not None:
+            seconds = len(labels.payload) * 8 / 1000 / get_uplink_kbps(member)
+            self._idle_time = max(self._idle_time, self._clock.now) + seconds
+        return labels
+
+    def _search_other_source(self) -> None:
+        """The busy source is asked again later, unless another peer shows a higher height."""
+        self._busy_source, layout = self._source, self._history.epoch.layout
+        for _ in range(ALTERNATIVE_SOURCE_COUNT):
+            worker = next(layout.iterate_workers(self._random.getrandbits(32)))
+            if worker != self._index:
+                self._detector.send_ping(worker)
 
     def _buffer_decision(self, decision: Decision) -> None:
         buffered, epoch = self._buffered, self._history.epoch
