@@ -9,11 +9,14 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.cell_log import CellRequest
+from tallynet.protocol.messages.dispersal import Upload
 from tallynet.protocol.messages.history import HistoryPage, HistoryRequest
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply
 from tallynet.protocol.roles.maintenance import catch_up
 from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    FIXED_RATES,
     count_sent_messages,
     join_peers,
     list_running_peers,
@@ -151,3 +154,14 @@ def test_warm_up_waits_longer_after_a_slow_proposal():
 
     timing = simulation.scenario.timing
     assert delays[0] <= timing.warm_up_delay_seconds < timing.transfer_timeout_seconds < delays[1]
+
+
+def test_low_bandwidth_holder_uploads_a_vote_that_is_too_large_to_batch(monkeypatch):
+    monkeypatch.setattr("tallynet.protocol.placement.delegation.MAX_BATCHED_SLICE_BYTES", 0)
+    members = [build_member(index, kbps) for index, kbps in enumerate([5_000] * 5 + [256])]
+    simulation = start_network(members, FIXED_RATES)
+    counts = count_sent_messages(simulation)
+
+    assert len(run_round(simulation, range(6)).counted) == 6
+
+    assert counts[Upload] == 1
