@@ -1,6 +1,7 @@
 """Links on which the labels take longer than the failure detector's timeout."""
 
 from collections import Counter
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -165,3 +166,11 @@ def test_low_bandwidth_holder_uploads_a_vote_that_is_too_large_to_batch(monkeypa
     assert len(run_round(simulation, range(6)).counted) == 6
 
     assert counts[Upload] == 1
+
+
+def test_batch_does_not_wait_for_a_voter_that_disperses_its_own_vote(monkeypatch):
+    monkeypatch.setattr("tallynet.protocol.roles.voter.uploader.is_worth_batching", lambda _: False)
+    members = [build_member(index, kbps) for index, kbps in enumerate([8_000] * 4 + [1_000] * 6)]
+    simulation = start_network(members, replace(FIXED_RATES, burst_window_seconds=100))
+
+    assert len(run_round(simulation, range(10)).counted) == 10

@@ -305,8 +305,8 @@ class Attempt:
             self._outbox.open_connection(peer)
 
     def _handle_fragments(self, sender: int, message: StoreFragments) -> None:
-        self._disperser.record_voting()
         self.holder.handle_fragments(sender, message)
+        self._disperser.record_fragments(message.fragments)
 
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:

@@ -141,13 +141,17 @@ class Disperser:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
 
-    def record_voting(self) -> None:
-        """Note that some voter of the cell has voted."""
-        if self._burst_end_time == math.inf:
-            self._burst_end_time = self._clock.now + self._timing.burst_window_seconds
+    def record_fragments(self, fragments: list[Fragment]) -> None:
+        """Their votes are dispersed already, so a batch does not wait for them."""
+        self._record_voting()
+        if self._expected_voters:
+            self._expected_voters.difference_update(fragment.voter for fragment in fragments)
+            if self._batch and not self._expected_voters:
+                self._queue_batch()
+                self.check_timeouts()
 
     def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
-        self.record_voting()
+        self._record_voting()
         if voter != self._index:  # its own vote is on its disk, and has not been checked
             self._on_vote(voter, vote_id, slices)
         dispersal = _Dispersal(voter, vote_id, encode_fragments(slices, len(self._cell.holders)))
@@ -219,6 +223,10 @@ class Disperser:
             self._repeat_lost_messages()
         if self._queue or self._replica_queue:
             self._send_fragments()
+
+    def _record_voting(self) -> None:
+        if self._burst_end_time == math.inf:
+            self._burst_end_time = self._clock.now + self._timing.burst_window_seconds
 
     def _repeat_lost_messages(self) -> None:
         """A connection that the other side has dropped fails at its first use, so send again."""
