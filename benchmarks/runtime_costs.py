@@ -50,6 +50,7 @@ def run_timed_peer() -> None:
     from tallynet.protocol.peer import Peer
     from tallynet.runtime.driver import Driver
 
+    Peer.has_effects = lambda *_: True  # so that each wake-up is counted as a step
     timers = Timers()
     timers.wrap_methods("protocol", Peer, "handle_message", "handle_timeout", "handle_write_done")
     timers.wrap_methods("protocol", ClientRequests, "submit_vote", "read_labels")

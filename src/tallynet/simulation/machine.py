@@ -13,12 +13,12 @@ STEP_SECONDS = 305e-6  # one wake-up of the event loop
 FRAME_SECONDS = 45e-6  # for the sender, and again for the receiver
 COMMIT_SECONDS = 970e-6
 HANDSHAKE_SECONDS = 2.9e-3  # for each side
-HTTP_REQUEST_SECONDS = 1.3e-3
 CACHE_REFILL_SECONDS = 630e-6  # the run time that cold caches double
+HTTP_REQUEST_SECONDS = 1.3e-3  # from a profile of the request for labels
 
 
 def compute_step_seconds(protocol_seconds: float, frame_count: int, handshake_count: int) -> float:
-    """`protocol_seconds` is measured in the simulator, where all peers keep one code warm.
+    """`protocol_seconds` is measured in the simulator, whose peers keep their code in the cache.
 
     A real process wakes on cold caches, and its misses grow as the square root of its run time.
     """
