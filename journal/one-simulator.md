@@ -16,9 +16,15 @@ for them and for the runtime.
 - Seeds 0 to 39 took 61 s of CPU on the TCP model, and 55 s before.
 - Two directed tests had relied on a cut losing frames that TCP delivers after the heal.
 - The runtime reported a long frame with a fabricated `Pong`, which could also end a round-trip sample. `Peer` now has an event for it.
-- Suppressing a large frame while its copy is in transit stays in the runtime, since it reads the kernel's queue. The simulator models it.
-- **The code did not shrink.** `simulation/` had 3,300 lines and has 4,500: NAT, retransmissions, fault schedules, traffic by
-  type, the critical path and new kinds of faults outweigh the merged loops.
+- `FramesInTransit`, which suppresses a large frame while its copy is in transit, is in `protocol/`. A real connection gives it the
+  kernel's count of delivered bytes, and a simulated one its own.
+- A fleet is a `Simulation` with a schedule of submits and outages. Its second client, scheduler, trace, partitions and checks are gone, and
+  every invariant now applies to it. In one pair of runs at 1,000 peers, a round took about 10% more CPU time, and the run 40% more memory.
+- **The code is still longer than at first.** `simulation/` had 3,300 lines, then 4,520, and now has 4,270; `sizing/` went from 1,110 to 740.
+  Without `sizing/` it would still have 3,540: NAT, retransmissions, shared cores, budgets and new kinds of faults outweigh what was merged.
+  Two things draw faults, at random and by a fleet's schedule. They share the operations of `Simulation`, and nothing else stood twice.
+- The first merged client took `round_not_open` for an answer, so a peer that was still catching up never voted, and a round took 18 s.
+  A client now repeats that request, as a real one does.
 
 ## Seeds and budgets
 
@@ -40,6 +46,16 @@ With the budgets in force, 2,485 further seeds gave one failure, 20189, which wa
 rightly refused a history page that its predecessor had requested. The runtime then closes the connection, and so does the
 simulator now, for such a process only.
 
+Later, 60 seeds with such sizes or few peers ran 955 of the 973 statements of `tally/`, dispersal, the voter and the search for contacts, without those that
+raise. About 20 timers are constants outside `Timing`. No seed draws them singly, but a clock's drift of up to 30% scales them all.
+
+A seed could not be made cheaper. It takes 0.5 s with up to 5 peers and 2.3 s with 13 to 20, of which two thirds are the protocol's own code, with a flat
+profile; the garbage collector is 5%. The tests run 160 seeds instead of 88, and the added ones have 3 to 5 peers.
+
+Writes were 9 of 57 triggers, although most types of message never occur in a run. With five times the weight, and seeds selected
+for it, the acknowledgement before the voter's fsync is caught by 4 of 41 runs; the former selection needed 63 runs for 2. Four selections did nothing for
+the acknowledgement of another vector, which about 1 run in 30 catches.
+
 The list of seeds that once failed is gone: every change of the protocol or of the generator had made them ordinary seeds.
 [simulation.md](simulation.md) has those bugs. Thirteen of their fixes were reverted again, one at a time:
 
@@ -48,7 +64,7 @@ The list of seeds that once failed is gone: every change of the protocol or of t
 | The directed test failed. | 6, 7, 9, 11187, 12003, 16510, 21584, 72794, 1032852 |
 | It passed, and was made stricter; now it fails. | 4, 5 |
 | It failed only with the handover of a leaving peer removed too, which covers the same case. | 8 |
-| It passed. The heartbeats probably find the newer height now; that was not confirmed. | 1040038 |
+| It passed, because a heartbeat's report of a lost quorum starts the same gossip. The test now loses those reports, and fails. | 1040038 |
 
 Bugs 1 to 3, 12562 and 1010810 were not reverted.
 

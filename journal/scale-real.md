@@ -85,12 +85,5 @@ needs cells whose number follows the voters, not the holders, and a leader that 
 
 ## The simulator against these runs
 
-`simulate-fleet --link 1 8000 100000 1 --fsync-ms 1 --voting-seconds 15 --submit-distribution uniform --vote-pool 512`,
-round 2. The votes differ from the workload's, and simulated bytes include IP headers.
-
-| peers | p99, simulated / real | mean upload, simulated / real |
-| --- | --- | --- |
-| 1,000 | 0.37 / 1.2 to 1.4 s | 1.19 / 0.95 V |
-| 4,000 | 0.40 / 2.0 to 2.2 s | 1.20 / 1.00 V |
-
-The goal of 25% is missed by far for times, and about met for bytes. Each simulated peer has its own core.
+With a core for each peer, round 2 took 0.37 s at 1,000 peers and 0.40 s at 4,000: 3 to 5 times too little.
+[sizing-model.md](sizing-model.md#shared-cores) has the missing physics, and the comparison since.
