@@ -90,8 +90,28 @@ abort timeout; the loss must now be reported again after it. And a `Decided` mes
 - **Withdrawing reported suspicions** with each new view saved 3% of the frames, and no time.
 - **A backup leader that yields for 4 s** to an earlier candidate changed no run. Duels last as long as the stalled connection.
 - **Always waiting 4 s** before skipping a suspected source of a small vote saved no rebuild.
+- **Rotating the rebuilders of old rounds too** lowered the worst download of two overlapping partitions only from 25.6 to 24.5 V.
 - **Pausing background repair** while a link is busy once gave 27 s in place of 34 s. A round without a quorum would suspend the repair for good.
 - **The path monitor on every peer** found a heal 1.3 s sooner than the redial does, but polls each connection every second.
+
+## Real processes
+
+1,000 peers, seed 1, one traced run each. `636e32e` lacks the last two changes of the table. Every run passed.
+
+| workload | target | 0.1.0 | before | `636e32e` |
+| --- | --- | --- | --- | --- |
+| `mass_dropout`, s | 10, 15, 6 | 13.9, 34.0, 6.9 | 16.2, 24.9, 7.0 | 15.2, 20.8, 8.7 |
+| `partition_heal`, s from the heals of rounds 2 and 4 | 10 | 32, 54 | 26, 26 | 15.4, 9.7 |
+| its worst peer, V | 15 | 256 to 395 | 241 | 52, 77 |
+
+The silent variant took 21.1, 34.7 and 10.4 s on an earlier commit, which still delayed `Decided`, on a host that stole CPU time.
+At 1,000 simulated peers, without the last change, `mass_dropout` takes 8.8, 15.5 and 6.1 s, and round 2's heal 9.7 s. The real traces differ in this:
+
+- The cells close after 6.8 s, not 4.0, since the processes share 32 cores. One restore on a 1 Mbit/s holder then takes 2 s.
+- The proposer of round 2 had a 1 Mbit/s link, and its labels took 5.4 s.
+- Round 3 has no fault, and was slower in three runs in a row. The thin voters' uploads began 0.8 s later, and a peer used 151 ms of CPU, not 121. The cause is unknown.
+- The 77 V are mostly `FragmentsReply`, in a round with 2,286 rebuilds and 66,000 requests to repairers. So background repair of earlier rounds
+  goes on during a partition, and is the next thing to bound.
 
 ## What remains
 
