@@ -47,3 +47,16 @@ checker. Neither could run 40,000 peers.
 
 The two harnesses agree: `live_fleet` at 30 peers, run side by side, took 3.9, 1.2 and 5.6 s here and 4.0, 1.1 and 6.2 s there.
 The checks can fail: release 0.1.0 fails the `repair` workload, whose second round stalls, and `tests/harness/` breaks each rule in a synthetic history.
+
+A sleeping fleet of 60 peers finished none of the ideal server's 4 rounds and broke no other rule; that needs intermittent peers.
+`cell_outage` on two hosts of one machine carried all 23 votes of its aborted attempt, 4 of them of offline voters.
+
+## CI time
+
+The tests take about 865 core-seconds, of which no test has over 21; the cores were already 89% busy. Three changes: the model
+checks run beside the tests at the lowest priority; one collection compiles the modules, which took each of five workers 10 s;
+and the PyTorch checkpoints share a running network (21 core-seconds). Side by side, on 2 cores each, `.ci/run` took 693 s with
+them and 735 s without. One after the other, under different loads, it took 676 and 662 s, so the gain is within the noise.
+
+Not done: a stored seed for each seeded bug would shorten their 56 core-seconds, but only until the protocol changes. Pausing between the
+rounds of `run_rounds_until` would let a join take the path of an idle network, and so test less.
