@@ -150,6 +150,18 @@ async def test_longest_idle_connections_are_closed_without_failure(limits):
 
 
 @run_async
+async def test_outbound_only_peers_above_the_limit_do_not_displace_every_other_peer():
+    network = create_network(7, outbound_only=[3, 4, 5, 6])
+    hub = await start_endpoint(network, 0, peak_link_count=3)
+    others = [await start_endpoint(network, index) for index in range(1, 7)]
+    for other in others:
+        await exchange_frame(other, hub)
+    await wait_until(lambda: others[0].transport.count_connections() == 0)
+    await exchange_frame(hub, others[1])
+    assert others[1].transport.counters.handshakes == 1
+
+
+@run_async
 async def test_outbound_only_peer_closes_its_own_idle_connections():
     network = create_network(4, outbound_only=[3])
     phone = await start_endpoint(network, 3, outbound_only_link_count=1, minimum_idle_seconds=0.01)

@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass
 
+# The share of a limit on connections that is reserved for peers that can be dialled. A leader with
+# more outbound-only voters than the limit would otherwise redial its holders for each batch.
+DIALABLE_PERCENT = 40
+
 
 @dataclass(frozen=True)
 class TransportLimits:
@@ -37,3 +41,7 @@ class TransportLimits:
     minimum_idle_seconds: float = 2.0
     # Above this number of unauthenticated inbound connections, the oldest one is closed.
     inbound_handshake_count: int = 1_024
+
+
+def count_evictable_links(limit: int, link_count: int, dialable_count: int) -> int:
+    return max(0, min(link_count - limit, dialable_count - limit * DIALABLE_PERCENT // 100))

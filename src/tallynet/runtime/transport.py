@@ -12,7 +12,6 @@ normally exited. If it dials again, two processes share a key, and it is told to
 """
 
 import asyncio
-import itertools
 import math
 import os
 import time
@@ -26,7 +25,7 @@ from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
-from tallynet.runtime.limits import TransportLimits
+from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
@@ -54,6 +53,7 @@ class _Link:
     queue: list[bytes] = field(default_factory=list)  # frames that wait for a connection
     queued_bytes: int = 0
     last_use_time: float = field(default_factory=time.monotonic)
+    is_dialable: bool = False  # as of its last handshake
     has_lost_frames: bool = False  # possibly, on a connection that is being replaced
     replaced_process_ids: tuple[bytes, ...] = ()
 
@@ -241,6 +241,7 @@ class Transport:
             self._abort_established(link)  # the remote side has lost them; it is not a failure
             link.has_lost_frames = True
         link.established.append(connection)
+        link.is_dialable = self._find_dialable_member(link.peer) is not None
         self._advance_link(link)
         if len(self._links) > self.limits.peak_link_count:
             self._evict_links(self.limits.peak_link_count, idle_seconds=0)
@@ -462,12 +463,9 @@ class Transport:
             if link.established and not link.established[0].is_closing
         ]
         # A peer that cannot be dialled keeps its connection, which is the only way to reach it.
-        candidates = (
-            link
-            for link in sorted(open_links, key=lambda link: link.last_use_time)
-            if link.last_use_time <= idle_time
-            and not link.established[0].get_queued_bytes()
-            and self._find_dialable_member(link.peer) is not None
+        dialable = sorted(
+            (link for link in open_links if link.is_dialable), key=lambda link: link.last_use_time
         )
-        for link in itertools.islice(candidates, max(0, len(open_links) - link_count)):
-            self._close_link(link)
+        for link in dialable[: count_evictable_links(link_count, len(open_links), len(dialable))]:
+            if link.last_use_time <= idle_time and not link.established[0].get_queued_bytes():
+                self._close_link(link)

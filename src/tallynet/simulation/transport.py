@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
-from tallynet.runtime.limits import TransportLimits
+from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.path_monitor import RECENT_ACKNOWLEDGEMENT_SECONDS, STALLED_TIMEOUT_COUNT
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
@@ -384,7 +384,8 @@ class Transport:
             and socket.peer._accepts_inbound
             and not (socket.backlog or other.backlog)
         ]
-        excess_count = len(self._sockets) - max_count
+        dialable_count = sum(socket.peer._accepts_inbound for socket in self._sockets.values())
+        excess_count = count_evictable_links(max_count, len(self._sockets), dialable_count)
         for _, peer, socket, other in heapq.nsmallest(excess_count, candidates):
             socket.is_open = False
             del self._sockets[peer]
