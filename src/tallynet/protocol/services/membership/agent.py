@@ -143,7 +143,7 @@ class MembershipAgent:
         """A change can take several decisions, and waits for a slow round only once."""
         start_times = [self._joining[index].start_time for index in joining]
         start_times.append(self._removal_time if self._removals else self._clock.now)
-        return int(self._clock.now - max(min(start_times), self._round_time))
+        return int(max(0, self._clock.now - max(min(start_times), self._round_time)))
 
     def _discard_unauthorized_changes(self) -> None:
         """After a key order, the proposer would refuse a whole request for one such change."""
