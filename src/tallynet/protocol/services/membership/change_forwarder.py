@@ -103,7 +103,7 @@ class ChangeForwarder:
             [joins[index][0] for index in indices],
             list({removal.index: removal for r in requests for removal in r.removals}.values()),
             {index: joins[index][1] for index in indices},
-            int(max(ages, default=0)),
+            int(max([0, *ages])),
             max((request.key_orders for request in requests), key=len, default=()),
             next_index,
         )
