@@ -16,7 +16,7 @@ sixteenth round also came as its stored keyframe of 60 KB, although the requeste
 
 | phone that missed 1,000 rounds, one run each | `f8d2ba2` | before | with pages |
 | --- | --- | --- | --- |
-| from its start until it is ready | 5.4 s | 4.5 s | 4.4 s |
+| from its start until it is ready | 5.4 s, without bytecode | 4.5 s | 4.4 s |
 | one old round | 1.8 s | 1.5 s | 1.5 s |
 | then 100 rounds, newest first | 87 s | 85 s | 85 s |
 | then all rounds, oldest first; 900 are missing | 201 s | 218 s | 63 s |
@@ -43,6 +43,9 @@ Now every command does, but for `learn` and `demo`. Importing `tallynet round`, 
 | no collection during the imports, then `gc.freeze` | 270 | 2,358 |
 | one BLAS thread | 285 | 280 |
 | both | 245 | 244 |
+
+A wrong result: the restart seemed to take half the time of `f8d2ba2`'s, 0.55 against 1.2 s. That build had no bytecode, because the
+environment forbade writing it. Compile both builds before comparing them.
 
 ## Left as it is
 
