@@ -395,7 +395,7 @@ def test_backoff_of_a_dispersal_request_starts_again_after_progress():
 
 
 def test_peers_that_ask_one_busy_source_get_the_labels_from_others(monkeypatch):
-    monkeypatch.setattr(catch_up, "get_uplink_kbps", lambda _: 0.02)
+    monkeypatch.setattr(catch_up, "estimate_upload_seconds", lambda _, size: 0.4 * size)
     simulation = start_network(PEER_COUNT, FIXED_RATES)
     source, *_ = ranked = list(simulation.chain.epoch.layout.ranked)
     cut = simulation.cut_off_peers(returning := ranked[-6:])

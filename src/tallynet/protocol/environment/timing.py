@@ -180,7 +180,7 @@ class Timing:
 
     @property
     def leader_abort_timeout_seconds(self) -> float:
-        """The same if the cell's holders are reachable: a backup leader may reach them too."""
+        """The abort timeout for a blocked cell whose holders a backup leader may reach."""
         return 2 * self.takeover_delay_seconds
 
     @property

@@ -58,6 +58,10 @@ def get_uplink_kbps(member: Member) -> int:
     return member.uplink_kbps or DEFAULT_UPLINK_KBPS
 
 
+def estimate_upload_seconds(member: Member, byte_count: int) -> float:
+    return byte_count * 8 / 1000 / get_uplink_kbps(member)
+
+
 def has_low_bandwidth(member: Member) -> bool:
     return get_uplink_kbps(member) < LOW_BANDWIDTH_KBPS
 

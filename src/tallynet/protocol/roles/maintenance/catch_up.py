@@ -19,7 +19,7 @@ from tallynet.protocol.messages.history import (
     HistoryPage,
     HistoryRequest,
 )
-from tallynet.protocol.placement.placement import get_uplink_kbps
+from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.decision import Decision, Final
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
@@ -173,7 +173,7 @@ class CatchUp:
         labels = self._labels.export_labels(last_round, known_round == last_round - 1)
         member = self._history.epoch.registry.members.get(self._index)
         if labels is not None and member is not None:
-            seconds = len(labels.payload) * 8 / 1000 / get_uplink_kbps(member)
+            seconds = estimate_upload_seconds(member, len(labels.payload))
             self._idle_time = max(self._idle_time, self._clock.now) + seconds
         return labels
 

@@ -21,7 +21,10 @@ from tallynet.protocol.placement.delegation import (
     needs_delegate,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.placement import get_uplink_kbps, has_low_bandwidth
+from tallynet.protocol.placement.placement import (
+    estimate_upload_seconds,
+    has_low_bandwidth,
+)
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
@@ -96,7 +99,7 @@ class Uploader:
         self._outbox.send_message(delegate, upload)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
-        seconds = byte_count * 8 / 1000 / get_uplink_kbps(self._member)
+        seconds = estimate_upload_seconds(self._member, byte_count)
         ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
         self._detector.delay_ping(delegate, ping_delay_seconds)
         self._arrival_time = self._clock.now + ping_delay_seconds

@@ -53,7 +53,6 @@ class Rebuild:
     cell: Cell
     retries: Retries
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
-    has_failed: bool = False  # each source has answered or is unreachable, at least once
     is_lost: bool = False  # it has failed, although a quorum of the holders answered
     silent_sources: PeerSet | None = None  # those that had not answered at the last failure
     expiry: float = 0.0
@@ -64,6 +63,11 @@ class Rebuild:
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether each source has answered or been unreachable, at least once."""
+        return self.silent_sources is not None
 
     @property
     def is_pending(self) -> bool:
@@ -284,7 +288,6 @@ class FragmentReconstruction:
 
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""
-        rebuild.has_failed = True
         sources = {*rebuild.cell.holders, *self._store.iterate_repairers(rebuild.cell)}
         rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.answered)
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
