@@ -286,7 +286,7 @@ class Attempt:
         self.cell_leader.warm_up()
         self._proposer.warm_up()
         leader = self.cell.get_first_leader(epoch.height)
-        if index not in epoch.layout.reachable:  # otherwise the cell does not wait for its vote
+        if index in epoch.layout.absent:  # otherwise the cell does not wait for its vote
             self._detector.send_ping(leader)
         peers = [leader, *self._uploader.list_first_delegates()]
         if leader == index:

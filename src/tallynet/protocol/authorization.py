@@ -82,7 +82,7 @@ class Sender:
         """Return whether it can be chosen to relay, forward, merge, propose or repair."""
         placement = self._authorizer.chain.epoch.layout.placement
         return self.is_registered(message) and bool(
-            placement.is_inbound[self.index] or placement.is_preferred_holder[self.index]
+            placement.is_dialable[self.index] or placement.is_preferred_holder[self.index]
         )
 
     def is_registered_if_measuring(self, message: links.Ping) -> bool:

@@ -169,11 +169,12 @@ class ClientRequests:
         return round_number or (None if self._is_ready() else self._history.last_final_round + 1)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
-        quorum = self._history.epoch.registry.compute_quorum(self._identity.settings)
+        registry, settings = self._history.epoch.registry, self._identity.settings
         return diagnose_round(
             self._get_attempt(),
             self._heartbeats,
-            quorum,
+            registry.compute_quorum(settings),
+            registry.compute_decision_quorum(settings),
             self._is_write_stalled(),
             self._conflicts.is_diverged,
             is_registered=self._identity.index in self._history.epoch.registry.members,

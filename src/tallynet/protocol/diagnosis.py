@@ -14,6 +14,7 @@ def diagnose_round(
     attempt: Attempt | None,
     heartbeats: Heartbeats,
     quorum: int,
+    decision_quorum: int,
     is_write_stalled: bool,
     is_diverged: bool,
     is_registered: bool,
@@ -34,14 +35,14 @@ def diagnose_round(
     elif heartbeats.is_isolated:
         cause, reason = "isolated", "this peer reaches no peer that accepts connections"
     elif reachable_count is not None and heartbeats.lacks_quorum:
-        cause, reason = "no_quorum", describe_missing_quorum(reachable_count, quorum)
+        cause, reason = "no_quorum", describe_missing_quorum(reachable_count, decision_quorum)
     elif not attempt.is_ready:
         cause = "catching_up"
         reason = "this peer is waiting for a quorum to confirm the newest decision"
     elif report is None:
         cause = "waiting_for_votes"
         reason = "the round is waiting for votes; no count has reached this peer"
-    elif (report.progress.reachable_count or quorum) < quorum:
+    elif (report.progress.reachable_count or decision_quorum) < decision_quorum:
         return "no_quorum", report.progress
     else:
         return ("deciding" if report.is_sealed else "waiting_for_votes"), report.progress

@@ -28,12 +28,24 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     cohort: str = ""
     accepts_inbound: bool = True
     signature: bytes = b""  # by the operator; empty for the members of the genesis
+    is_intermittent: bool = False  # it votes and reads, but is no acceptor and holds no role
+
+    @property
+    def is_dialable(self) -> bool:
+        """An intermittent peer is usually off, so it opens all of its connections itself."""
+        return self.accepts_inbound and not self.is_intermittent
 
 
 _decode_member = msgspec.msgpack.Decoder(Member).decode
 # What a placement needs of every member. `cohort` is an index into `PackedMembers.cohorts`.
 COLUMNS = np.dtype(
-    [("index", np.int32), ("uplink_kbps", np.int32), ("cohort", np.int32), ("is_inbound", np.bool_)]
+    [
+        ("index", np.int32),
+        ("uplink_kbps", np.int32),
+        ("cohort", np.int32),
+        ("is_dialable", np.bool_),
+        ("is_intermittent", np.bool_),
+    ]
 )
 
 
@@ -52,7 +64,8 @@ class PackedMembers(Sequence[Member]):
                 member.index,
                 min(abs(member.uplink_kbps), MAX_STORED_KBPS),
                 numbers.setdefault(member.cohort, len(numbers)),
-                member.accepts_inbound,
+                member.is_dialable,
+                member.is_intermittent,
             )
             for member in self
         )

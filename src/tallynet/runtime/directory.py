@@ -45,7 +45,7 @@ class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     retained_label_rounds: Annotated[int, Meta(ge=1)] | None = None
 
     def __post_init__(self) -> None:
-        if self.retained_label_rounds is not None and self.member.accepts_inbound:
+        if self.retained_label_rounds is not None and self.member.is_dialable:
             raise ValueError(
                 "retained_label_rounds is set; expected only for an outbound-only peer"
             )

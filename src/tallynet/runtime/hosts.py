@@ -60,10 +60,10 @@ def find_own_addresses(member: Member, members: Iterable[Member]) -> list[str]:
     try:
         addresses = resolve_host(member.host)
     except OSError as error:
-        if not member.accepts_inbound:  # a phone may start without a network
+        if not member.is_dialable:  # a phone may start without a network
             return []
         raise OperatorError(f"{prefix}: cannot resolve host {member.host}: {error}") from error
-    if not member.accepts_inbound:
+    if not member.is_dialable:
         return addresses
     if not (addresses := list(filter(is_local_address, addresses))):
         raise OperatorError(
@@ -81,7 +81,7 @@ def find_own_addresses(member: Member, members: Iterable[Member]) -> list[str]:
 
 def _find_remote_host(member: Member, members: Iterable[Member]) -> str | None:
     """Return a host on another machine, if at least half of a sample of the listeners is on one."""
-    hosts = [m.host for m in members if m.accepts_inbound and m.index != member.index]
+    hosts = [m.host for m in members if m.is_dialable and m.index != member.index]
     sample = hosts[:: len(hosts) // _SAMPLED_MEMBER_COUNT + 1]
     remote_hosts: list[str] = []
     for host in set(sample):

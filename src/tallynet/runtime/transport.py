@@ -97,10 +97,8 @@ class Transport:
         self._report_activity = report_activity
         self._contacts = {contact.index: contact for contact in contacts}
         self._links: dict[int, _Link] = {}
-        accepts_inbound = authenticator.member.accepts_inbound
-        self._max_link_count = (
-            limits.link_count if accepts_inbound else limits.outbound_only_link_count
-        )
+        is_dialable = authenticator.member.is_dialable
+        self._max_link_count = limits.link_count if is_dialable else limits.outbound_only_link_count
         self._unsent_bytes_bound = 0  # the sum over all links is at most this
         self._incomplete_frame_bytes_bound = 0  # likewise
         self._next_dial_time = -math.inf
@@ -118,9 +116,9 @@ class Transport:
         member = self.authenticator.member
         port = listen_port or member.port
         addresses = find_own_addresses(member, self.authenticator.get_membership().members.values())
-        self._dialer = Dialer(addresses, member.accepts_inbound)
+        self._dialer = Dialer(addresses, member.is_dialable)
         try:
-            if member.accepts_inbound:
+            if member.is_dialable:
                 if all(map(is_loopback_host, addresses)) and not is_loopback_host(member.host):
                     log_warning("listening_on_loopback", host=member.host, address=addresses[0])
                 self._server = await asyncio.get_running_loop().create_server(
@@ -130,7 +128,7 @@ class Transport:
             raise OperatorError(
                 f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
             ) from error
-        if not member.accepts_inbound:
+        if not member.is_dialable:
             self._monitor = monitor = PathMonitor(
                 self._list_connections, self._can_connect, self._replace_connections
             )
@@ -318,7 +316,7 @@ class Transport:
             return None
         membership = self.authenticator.get_membership()
         member = membership.members.get(peer) or self._contacts.get(peer)
-        is_dialable = member is not None and member.accepts_inbound
+        is_dialable = member is not None and member.is_dialable
         return member if is_dialable and peer not in membership.removed else None
 
     def _list_connections(self) -> list[Connection]:

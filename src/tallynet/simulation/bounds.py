@@ -66,7 +66,7 @@ class FaultBounds:
         return (
             len(with_disk) >= len(registry.members) // 2 + 1 + margin
             and self._chain.is_sufficient(peers, height)
-            and any(registry.members[peer].accepts_inbound for peer in peers)
+            and any(registry.members[peer].is_dialable for peer in peers)
         )
 
     def is_tally_recoverable(self, round_number: int) -> bool:

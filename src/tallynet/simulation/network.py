@@ -53,7 +53,7 @@ class Network:
     def add_node(self, node: Node) -> None:
         links = self._scenario.links
         link = Link(links[node.index % len(links)])
-        self.transports[node.index] = Transport(self, node.index, link, node.member.accepts_inbound)
+        self.transports[node.index] = Transport(self, node.index, link, node.member.is_dialable)
 
     def attach_hooks(self, hooks: Hooks) -> None:
         """Connect the processes that report to `hooks`. One that starts ends any with its index."""

@@ -161,7 +161,7 @@ class Process(PeerDriver):
 
     def can_dial(self, peer: int) -> bool:
         member = self.peer.registry.members.get(peer) or self.node.contacts.get(peer)
-        return member is not None and member.accepts_inbound
+        return member is not None and member.is_dialable
 
     def call_peer(self, method: Callable[..., _Result], *arguments: object) -> _Result:
         """Call `method` with `arguments` and the peer's time. The next step pays for it."""

@@ -135,9 +135,13 @@ class Scenario:
 
 
 def build_member(
-    index: int, uplink_kbps: int = 0, cohort: str = "", accepts_inbound: bool = True
+    index: int,
+    uplink_kbps: int = 0,
+    cohort: str = "",
+    accepts_inbound: bool = True,
+    is_intermittent: bool = False,
 ) -> Member:
-    return Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound)
+    return Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound, b"", is_intermittent)
 
 
 def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:

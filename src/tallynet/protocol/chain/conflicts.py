@@ -53,7 +53,8 @@ class ChainConflicts:
         if not (peers := self.peers):
             return False
         registry, holders = self._history.epoch.registry, self._get_holders()
-        has_quorum = len(registry.indices - peers) >= registry.compute_quorum(self._settings)
+        quorum = registry.compute_decision_quorum(self._settings)
+        has_quorum = len(registry.acceptors - peers) >= quorum
         return not has_quorum or 2 * len(holders & peers) > len(holders)
 
     def check_message(self, sender: int, message: Message) -> bool:
@@ -79,9 +80,9 @@ class ChainConflicts:
             self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
             self._clock.schedule_check(self._ping_time)
             # An outbound-only peer cannot be dialled, so its conflict lasts only while it sends.
-            is_inbound = self._history.epoch.layout.placement.is_inbound
+            is_dialable = self._history.epoch.layout.placement.is_dialable
             silent = (
-                peer for peer in peers if not (is_inbound[peer] or peer in self._recent_peers)
+                peer for peer in peers if not (is_dialable[peer] or peer in self._recent_peers)
             )
             self._peers -= PeerSet.from_indices(silent)
             self._recent_peers = set()

@@ -232,9 +232,9 @@ class LabelStore:
         epoch, now = self._history.epoch, self._clock.now
         yield from epoch.layout.iterate_sources(self._index, now)
         start_time = now - self._environment.identity.timing.demand_lease_seconds
-        is_inbound = epoch.layout.placement.is_inbound
+        is_dialable = epoch.layout.placement.is_dialable
         for peer in epoch.registry.indices:
-            if not is_inbound[peer] and self._detector.was_heard_since(peer, start_time):
+            if not is_dialable[peer] and self._detector.was_heard_since(peer, start_time):
                 yield peer
 
     def _read_row(self, round_number: int) -> EncodedLabels | None:

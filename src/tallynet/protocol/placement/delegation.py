@@ -56,7 +56,7 @@ def is_worth_batching(slices: Sequence[bytes]) -> bool:
 def needs_delegate(member: Member, cell: Cell) -> bool:
     """Return whether `member` uploads one copy of its vote, whatever the vote's size."""
     is_holder = member.index in cell.rule.members
-    return not is_holder and (has_low_bandwidth(member) or not member.accepts_inbound)
+    return not is_holder and (has_low_bandwidth(member) or not member.is_dialable)
 
 
 def is_much_faster(member: Member, other: Member) -> bool:
@@ -123,7 +123,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     A voter gets none if sending its own is faster. The leader and the proposer have enough to send,
     and get no voter. Relaying the labels counts as one vote.
     """
-    is_available = placement.reachable.build_mask(placement.index_limit) & placement.is_inbound
+    is_available = placement.reachable.build_mask(placement.index_limit) & placement.is_dialable
     cell = LazyCells(placement, is_available)[cell_index]
     relays = placement.ranked[: placement.relay_count]
     is_relay = np.isin(cell.holders, relays).tolist()

@@ -211,12 +211,13 @@ class Layout:
     ) -> None:
         registry, peer_count = placement.registry, len(placement.ranked)
         self.placement = placement
-        self.reachable = reachable & registry.indices
+        self.reachable = reachable & registry.acceptors
+        self.absent = registry.acceptors - reachable
         self.leaving = leaving & registry.indices  # they vote and accept, but get no other role
         self.slice_count = placement.slice_count
         self._is_available = (self.reachable - leaving).build_mask(
             placement.index_limit
-        ) & placement.is_inbound
+        ) & placement.is_dialable
         self.cells = LazyCells(placement, self._is_available)
 
         self._fanout = placement.relay_fanout
@@ -234,7 +235,7 @@ class Layout:
         ring = placement.ring[self._is_available[placement.ring]]
         self._ring: Sequence[int] = (ring if len(ring) else placement.ring).data
 
-        self.fleet_rule = build_fleet_rule(settings, registry.indices)
+        self.fleet_rule = build_fleet_rule(settings, registry.acceptors)
 
     def has_enough_replacements(self) -> bool:
         """Return whether every holder, worker and inner relay node is reachable."""
@@ -362,8 +363,8 @@ class Layout:
 
     @cached_property
     def _others(self) -> list[int]:
-        ring, is_inbound = set(self._ring), self.placement.is_inbound
-        return [peer for peer in self.ranked if is_inbound[peer] and peer not in ring]
+        ring, is_dialable = set(self._ring), self.placement.is_dialable
+        return [peer for peer in self.ranked if is_dialable[peer] and peer not in ring]
 
 
 def build_fleet_rule(settings: Settings, members: PeerSet) -> QuorumRule:

@@ -73,24 +73,26 @@ def count_required_fragments(holder_count: int) -> int:
 class Placement:
     def __init__(self, settings: Settings, registry: Registry, reachable: PeerSet) -> None:
         self.registry = registry
-        self.reachable = reachable & registry.indices
+        self.reachable = reachable & registry.acceptors
         members = registry.members
-        self.index_limit = limit = len(members.is_inbound)
+        self.index_limit = limit = len(members.is_dialable)
         is_registered = registry.indices.build_mask(limit)
         is_reachable = self.reachable.build_mask(limit)
-        self.is_inbound: Mask = members.is_inbound & is_registered
+        self.is_dialable: Mask = members.is_dialable & is_registered
         uplinks = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
         uplink_bits = np.frexp(uplinks)[1]  # the bit lengths
         # Reachable peers come first, then those that accept connections, then the faster ones.
-        ranks = ((2 * ~is_reachable + ~self.is_inbound) * 128 - uplink_bits).astype(np.int16)
+        # Intermittent peers come last.
+        classes = 2 * ~is_reachable + ~self.is_dialable + members.is_intermittent
+        ranks = (classes * 128 - uplink_bits).astype(np.int16)
 
         # The hash orders peers of equal rank, and does not depend on the other peers.
         peers = _sort_by_hash(limit)
         peers = peers[is_registered[peers]]
         self._by_rank: Indices = peers[_sort_stably(ranks[peers])]
-        is_fast = self.is_inbound & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
+        is_fast = self.is_dialable & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
         candidate_count = _count_holder_candidates(
-            int((is_reachable & self.is_inbound).sum()), int((is_reachable & is_fast).sum())
+            int((is_reachable & self.is_dialable).sum()), int((is_reachable & is_fast).sum())
         )
         cell_size = settings.holders_per_cell
         if candidate_count > LARGE_NETWORK_HOLDER_COUNT:

@@ -40,6 +40,6 @@ def iterate_past_repairers(current: Layout, height: int, cell: Cell) -> Iterator
     yield from islice(current.leaving, FALLBACK_CANDIDATE_COUNT)
     # Joins can push the repairers of a smaller network beyond the search depth. Those have the
     # lowest indices.
-    is_inbound = current.placement.is_inbound
-    inbound_peers = (peer for peer in current.reachable if is_inbound[peer])
+    is_dialable = current.placement.is_dialable
+    inbound_peers = (peer for peer in current.reachable if is_dialable[peer])
     yield from islice(inbound_peers, FALLBACK_CANDIDATE_COUNT)

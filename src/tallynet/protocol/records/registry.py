@@ -37,7 +37,9 @@ class _MembersByIndex(Mapping[int, Member]):
         self.positions[columns["index"]] = np.arange(len(columns))
         self.positions[[index for index in removed if index < limit]] = _UNREGISTERED
         self.indices = PeerSet.from_mask(self.positions != _UNREGISTERED)
-        self.is_inbound: NDArray[np.bool_] = columns["is_inbound"][self.positions]
+        self.is_dialable: NDArray[np.bool_] = columns["is_dialable"][self.positions]
+        self.is_intermittent: NDArray[np.bool_] = columns["is_intermittent"][self.positions]
+        self.acceptors = self.indices - PeerSet.from_mask(self.is_intermittent)
         self.uplink_kbps: Rates = columns["uplink_kbps"][self.positions]
         self.cohort_names = sorted({*initial.cohorts, *joins.cohorts})
         numbers = np.concatenate([self._number_cohorts(initial), self._number_cohorts(joins)])
@@ -76,6 +78,11 @@ class Registry:
     @property
     def indices(self) -> PeerSet:
         return self.members.indices
+
+    @property
+    def acceptors(self) -> PeerSet:
+        """The peers that are not intermittent. They decide, and only they can have a role."""
+        return self.members.acceptors
 
     @cached_property
     def cohorts(self) -> Mapping[str, PeerSet]:
@@ -123,7 +130,12 @@ class Registry:
         return len(self.members)
 
     def compute_quorum(self, settings: Settings) -> int:
+        """Return how many votes a final round needs."""
         return compute_share(len(self.members), settings.quorum_percent)
+
+    def compute_decision_quorum(self, settings: Settings) -> int:
+        """Return how many acceptors a decision needs."""
+        return compute_share(len(self.acceptors), settings.quorum_percent)
 
     def find_shortfall(self, participants: PeerSet, settings: Settings) -> str | None:
         """Return why `participants` cannot make a round final, or None if they can."""

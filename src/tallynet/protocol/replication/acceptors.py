@@ -102,6 +102,8 @@ class FleetAcceptor(DurableAcceptor):
         ):
             self._outbox.count_mark(Mark.PROPOSAL_REFUSED)
             send_reply(Reply(request.ballot))
+        elif self._index not in self._epoch.layout.fleet_rule.members:
+            send_reply(Reply(request.ballot))  # an intermittent peer only keeps the labels
         else:
             super().handle_request(request, send_reply)
 

@@ -24,6 +24,7 @@ class Freshness:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._nonce = environment.identity.nonce
+        self._is_acceptor = not environment.identity.certificate.is_intermittent
         self._disk = disk
         self._get_height = get_height
         self._undecided_height: float = math.inf
@@ -53,7 +54,7 @@ class Freshness:
         if reply.nonce == self._nonce:
             # An operator who replaces disks in turn waits for `ready` before the next one.
             is_wiped = self.get_acceptor_status(reply.undecided_height) is AcceptorStatus.WIPED
-            is_held = is_wiped and self._index not in reply.tolerated
+            is_held = is_wiped and self._is_acceptor and self._index not in reply.tolerated
             self._apply_proof(reply.undecided_height, is_held)
 
     def handle_decisions(self, decisions: list[Decision]) -> None:

@@ -32,7 +32,7 @@ class ReceiptReporter:
         self._store = store
         self._height = store.epoch.height
         self._awaited = set(cell.voters).difference(voter for voter, _ in store.fragments)
-        self._absent = set(cell.voters - store.epoch.layout.reachable)
+        self._absent = set(cell.voters & store.epoch.layout.absent)
         self._unreported: dict[FragmentKey, None] = {}
 
     @property

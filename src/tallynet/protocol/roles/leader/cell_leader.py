@@ -380,6 +380,6 @@ class CellLeader:
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
         """Return the proposers that find no quorum, oldest first, if this cell sees one."""
-        voter_count, proposers = len(self._cell.voters), self._blocked_proposers.list_proposers()
-        quorum = compute_share(voter_count, self._settings.quorum_percent)
-        return proposers if voter_count - len(unreachable) >= quorum else []
+        count, proposers = len(self._presence.acceptors), self._blocked_proposers.list_proposers()
+        quorum = compute_share(count, self._settings.quorum_percent)
+        return proposers if count - len(unreachable) >= quorum else []

@@ -83,10 +83,8 @@ class MigrationTracker:
             itself = [voter] if voter in self._cell.rule.members else []
             holder = detector.select_peer(itertools.chain(others, itself))
             if holder is not None and self._retries.should_transmit(voter, holder):
-                unreachable = self._epoch.registry.indices - reachable
-                self._outbox.send_message(
-                    holder, CarryRequest(self._epoch.height, voter, unreachable)
-                )
+                request = CarryRequest(self._epoch.height, voter, self._epoch.layout.absent)
+                self._outbox.send_message(holder, request)
 
     def handle_reply(self, sender: int, reply: CarryReply) -> None:
         if self._epoch.attempt == 1 or reply.voter not in self._cell.voters:

@@ -33,7 +33,9 @@ class VoterPresence:
         self._dial_deadline = math.inf  # by which every running outbound-only voter has dialled
         self._set_connected_leaders(NO_PEERS)
         self._absence_times: dict[int, float] = {}  # when a voter was last reported unreachable
-        self._unlisted = cell.voters - epoch.layout.reachable  # by the last decision
+        # The absence of an intermittent voter is usual, so it is neither reported nor shared.
+        self.acceptors = cell.voters & epoch.registry.acceptors
+        self._unlisted = cell.voters & epoch.layout.absent  # by the last decision
         self._shared = self._unlisted
         self._views: dict[int, tuple[PeerSet, int]] = {}  # by peer: as sent, and the session
 
@@ -51,11 +53,12 @@ class VoterPresence:
         cell, detector = self._cell, self._detector
         self._update_dial_deadline()
         detector.ping_peers(missing & self._unlisted)
-        watched = cell.rule.members | (cell.voters & detector.suspected)
+        watched = cell.rule.members | (self.acceptors & detector.suspected)
         if is_stalled:
-            watched = cell.voters
-        elif 100 * len(missing) <= (100 - self._settings.quorum_percent) * len(cell.voters):
-            watched |= missing
+            watched = self.acceptors
+        spare_percent = 100 - self._settings.quorum_percent
+        if is_stalled or 100 * len(missing) <= spare_percent * len(cell.voters):
+            watched |= missing - detector.suspected
         for voter in watched:
             detector.watch_peer(voter)
 
@@ -67,7 +70,7 @@ class VoterPresence:
         if (lost := absent & cell.rule.members) or self._views:
             delegates = get_delegates(epoch.layout, cell, epoch.height)
             leaders = cell.list_connected_leaders(epoch.height, absent)
-            for voter in cell.voters - cell.rule.members - admitted - absent:
+            for voter in cell.voters - cell.rule.members - admitted - absent - detector.suspected:
                 peers = [peer for peer in (*leaders, delegates.get(voter, voter)) if peer in lost]
                 self._send_view(voter, PeerSet.from_indices(peers), NO_PEERS)
 
@@ -76,7 +79,7 @@ class VoterPresence:
         self._views = dict.fromkeys([*self._views, *self._cell.holders], (NO_PEERS, -1))
 
     def report_unreachable_voters(self) -> PeerSet:
-        unreachable = self._cell.voters & self._detector.suspected
+        unreachable = self.acceptors & self._detector.suspected
         self._absence_times |= dict.fromkeys(unreachable, self._clock.now)
         return unreachable
 
@@ -93,18 +96,18 @@ class VoterPresence:
             return True
         # After a partition, more peers follow the first ones. Single peers return all the time.
         returned = self.find_returned_voters(self._timing.close_delay_seconds)
-        if 100 * len(returned) >= RETURNING_GROUP_PERCENT * len(self._cell.voters):
+        if 100 * len(returned) >= RETURNING_GROUP_PERCENT * len(self.acceptors):
             return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
         if self._clock.now < self._dial_deadline and not all(
-            members[voter].accepts_inbound or detector.was_heard(voter) for voter in missing
+            members[voter].is_dialable or detector.was_heard(voter) for voter in missing
         ):
             return True
         # A suspicion from before the voting may be stale, unless a failed dial confirms it.
         return self._clock.now < voting_time + self._timing.close_delay_seconds and not all(
-            members[voter].accepts_inbound and detector.has_failed_since(voter, voting_time)
+            members[voter].is_dialable and detector.has_failed_since(voter, voting_time)
             for voter in missing
         )
 
@@ -125,7 +128,7 @@ class VoterPresence:
     def _find_absent_voters(self) -> PeerSet:
         detector = self._detector
         silent = (v for v in self._unlisted if not detector.was_heard_since(v, self._start_time))
-        return (self._cell.voters & detector.suspected) | PeerSet.from_indices(silent)
+        return (self.acceptors & detector.suspected) | PeerSet.from_indices(silent)
 
     def _send_view(self, peer: int, absent: PeerSet, initial: PeerSet) -> None:
         """A peer that has restarted has the `initial` view again."""

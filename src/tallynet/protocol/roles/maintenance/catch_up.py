@@ -208,6 +208,6 @@ class CatchUp:
 
         The ping and its answer carry heights, so whichever side is behind finds out.
         """
-        peers = np.flatnonzero(self._history.epoch.layout.placement.is_inbound)
+        peers = np.flatnonzero(self._history.epoch.layout.placement.is_dialable)
         if (peer := peers.item(self._random.randrange(len(peers)))) != self._index:
             self._detector.send_ping(peer)

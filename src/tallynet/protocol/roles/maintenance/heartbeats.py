@@ -1,8 +1,8 @@
 """Heartbeats up the relay tree, which are all that an idle peer sends.
 
 They keep an outbound-only peer connected to its parent, they carry heights, so that whichever side
-is behind finds out, and they count the reachable peers: each node reports the sum of its subtree,
-and the replies bring the root's sum back down. See journal/status.md.
+is behind finds out, and they count the reachable acceptors: each node reports the sum of its
+subtree, and the replies bring the root's sum back down. See journal/status.md.
 """
 
 import itertools
@@ -128,7 +128,7 @@ class Heartbeats:
             own.send_time = previous.send_time
         # A new parent cannot dial an outbound-only peer. The others spare the labels a handshake.
         has_new_server = previous is None or previous.server != own.server
-        if has_new_server and not self._identity.certificate.accepts_inbound:
+        if has_new_server and not self._identity.certificate.is_dialable:
             own.send_time = now
 
     def _ensure_node(self, node: int) -> _ServedNode:
@@ -172,7 +172,7 @@ class Heartbeats:
         """
         candidates = self._iterate_servers(served)
         if skipped := list(itertools.takewhile(lambda peer: peer != server, candidates)):
-            if server is None or self._identity.certificate.accepts_inbound:
+            if server is None or self._identity.certificate.is_dialable:
                 skipped = [skipped[0], self._random.choice(skipped)]
             for peer in dict.fromkeys(skipped):
                 self._detector.send_ping(peer)
@@ -203,7 +203,9 @@ class Heartbeats:
 
     def _is_below_quorum(self, count: int | None) -> bool:
         registry = self._history.epoch.registry
-        return count is not None and count < registry.compute_quorum(self._identity.settings)
+        return count is not None and count < registry.compute_decision_quorum(
+            self._identity.settings
+        )
 
     def _list_reports(self, served: _ServedNode, child: int) -> dict[int, _Report]:
         """Return the unexpired reports by sender, and discard the others."""
@@ -214,7 +216,8 @@ class Heartbeats:
 
     def _count_subtree(self, served: _ServedNode) -> int:
         children = self._history.epoch.layout.get_child_nodes(served.node)
-        return (served is self._own) + sum(self._count_child(served, child) for child in children)
+        is_counted = served is self._own and not self._identity.certificate.is_intermittent
+        return is_counted + sum(self._count_child(served, child) for child in children)
 
     def _count_child(self, served: _ServedNode, child: int) -> int:
         layout, suspected = self._history.epoch.layout, self._detector.suspected

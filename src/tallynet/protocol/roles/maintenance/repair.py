@@ -59,7 +59,7 @@ class Repair:
         self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
-        self._has_share = environment.identity.certificate.accepts_inbound
+        self._has_share = environment.identity.certificate.is_dialable
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
@@ -247,7 +247,7 @@ class Repair:
         if silent_sources is None or not store.custody.is_final:
             return False
         members = self._history.epoch.registry.members
-        return not any(peer in members and members.is_inbound[peer] for peer in silent_sources)
+        return not any(peer in members and members.is_dialable[peer] for peer in silent_sources)
 
     def _finish_job(self, job: _Job) -> None:
         def handle_sync() -> None:

@@ -20,7 +20,7 @@ class RepairQueue:
         self._deferred_heights: set[int] = set()  # their repair needs no leaving peer
         self._clock = environment.clock
         self._index = environment.identity.index
-        self._can_hold = environment.identity.certificate.accepts_inbound
+        self._can_hold = environment.identity.certificate.is_dialable
         self._timing = environment.identity.timing
         self._history = history
         self._freshness = freshness
@@ -75,8 +75,7 @@ class RepairQueue:
             self._add_rounds(retained)
         self._departed, self._handover_view = departed, view
         self._absence_times = {
-            peer: self._absence_times.get(peer, self._clock.now)
-            for peer in epoch.registry.indices - epoch.layout.reachable
+            peer: self._absence_times.get(peer, self._clock.now) for peer in epoch.layout.absent
         }
         return is_handover
 

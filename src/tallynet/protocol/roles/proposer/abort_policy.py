@@ -57,7 +57,7 @@ class AbortPolicy:
 
     def build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
         # A process that is confirmed before this decision is fresh for round 1.
-        is_complete = reachable == self._epoch.registry.indices == self._prover.confirmed
+        is_complete = self._epoch.registry.acceptors <= reachable & self._prover.confirmed
         if is_complete or self._is_stable(reachable, self._timing.bootstrap_timeout_seconds):
             return Bootstrap()
         return None

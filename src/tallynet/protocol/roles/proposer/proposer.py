@@ -83,7 +83,7 @@ class Proposer:
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
         self._is_blocked = False
-        self._mass_count = compute_share(len(self._epoch.registry.members), MASS_FAULT_PERCENT)
+        self._mass_count = compute_share(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
         self._has_quorum = True  # according to the cells' reports, at the last check
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders

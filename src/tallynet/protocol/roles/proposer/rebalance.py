@@ -28,7 +28,7 @@ def plan_rebalance(
     Otherwise the corrections are dropped. Voters repeat them until the registry has them.
     """
     placement, reachable = epoch.layout.placement, decision.reachable - decision.leaving
-    peer_count, age = len(placement.ranked), epoch.height + 1 - epoch.placement_height
+    peer_count, age = len(epoch.registry.acceptors), epoch.height + 1 - epoch.placement_height
     changed = (reachable - placement.reachable) | (placement.reachable - reachable)
     if (
         decision.is_rebalance

@@ -59,7 +59,7 @@ class Supervisor:
         self._timing = environment.identity.timing
         self._epoch = height_state.epoch
         self._cells = height_state.epoch.layout.cells
-        self._quorum = height_state.epoch.registry.compute_quorum(self._settings)
+        self._quorum = height_state.epoch.registry.compute_decision_quorum(self._settings)
         self._height_state = height_state
         self._router = router
         self._detector = detector
@@ -107,7 +107,7 @@ class Supervisor:
 
     @property
     def reachable(self) -> PeerSet:
-        return self._epoch.registry.indices - self.unreachable
+        return self._epoch.registry.acceptors - self.unreachable
 
     @property
     def is_quorum_reachable(self) -> bool:
@@ -149,7 +149,7 @@ class Supervisor:
         report, voters = self._report, Subset.from_cells(self._epoch.layout, cells).build_set()
         self._report = replace(
             report,
-            unreachable=report.unreachable | voters,
+            unreachable=report.unreachable | (voters & self._epoch.registry.acceptors),
             blocked_cells=report.blocked_cells | cells,
         )
 
@@ -280,9 +280,9 @@ class Supervisor:
                 router.send_to_reporters(request, excluded_peer=recipient)
 
     def _describe_progress(self) -> Progress:
-        reachable_count, quorum = len(self.reachable), self._quorum
+        reachable_count = len(self.reachable)
         if not self.is_quorum_reachable:
-            reason = describe_missing_quorum(reachable_count, quorum)
+            reason = describe_missing_quorum(reachable_count, self._quorum)
         elif cause := self.find_abort_cause():
             reason = cause[1]
         elif self._phase is Phase.TALLYING:
@@ -292,4 +292,5 @@ class Supervisor:
         else:
             missing_count = len(self.reachable - self.admitted)
             reason = self._find_shortfall() or f"reachable peers without a vote: {missing_count}"
+        quorum = self._epoch.registry.compute_quorum(self._settings)
         return Progress(len(self.admitted), quorum, reachable_count, reason)

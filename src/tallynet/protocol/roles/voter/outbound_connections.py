@@ -13,7 +13,7 @@ class OutboundConnections:
     def __init__(self, environment: Environment, detector: FailureDetector) -> None:
         self._clock = environment.clock
         self._detector = detector
-        self._is_dialable = environment.identity.certificate.accepts_inbound
+        self._is_dialable = environment.identity.certificate.is_dialable
         self._pings: dict[int, tuple[int, float]] = {}  # by peer: the session and the time
 
     def ensure_connections(self, peers: Iterable[int]) -> None:

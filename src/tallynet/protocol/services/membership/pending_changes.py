@@ -144,8 +144,9 @@ class PendingChanges:
         responders = Responders(fleet.reachable, fleet.responders.restarted, fleet.responders.wiped)
 
         def costs_quorum(count: int) -> bool:
-            added = PeerSet.from_indices(join.member.index for join in joins[:count])
-            rule = build_fleet_rule(self._settings, self._registry.indices | added)
+            members = (join.member for join in joins[:count])
+            added = PeerSet.from_indices(m.index for m in members if not m.is_intermittent)
+            rule = build_fleet_rule(self._settings, self._registry.acceptors | added)
             return not rule.is_quorum(responders, unreachable=rule.members)
 
         return joins[: max(1, bisect.bisect(range(1, len(joins) + 1), False, key=costs_quorum))]
@@ -181,11 +182,11 @@ class PendingChanges:
 
     def _find_refusal(self, registry: Registry, fleet: FleetState) -> str:
         """Return why `registry` would have no quorum, or "" if it would have one."""
-        remaining = fleet.reachable & registry.indices
-        if len(remaining) < (quorum := registry.compute_quorum(self._settings)):
+        remaining = fleet.reachable & registry.acceptors
+        if len(remaining) < (quorum := registry.compute_decision_quorum(self._settings)):
             peers = format_count(len(remaining), "reachable peer")
             return f"{peers} would remain, and the quorum would be {quorum:,}"
-        if 2 * len(fleet.responders.wiped & registry.indices) > len(registry.members):
+        if 2 * len(fleet.responders.wiped & registry.acceptors) > len(registry.acceptors):
             return "over half of the remaining peers have lost their disks"
         if not _select_inbound(registry, remaining):
             return "no reachable peer that accepts connections would remain"
@@ -203,4 +204,4 @@ def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
 
 
 def _select_inbound(registry: Registry, peers: PeerSet) -> PeerSet:
-    return peers & registry.indices & PeerSet.from_mask(registry.members.is_inbound)
+    return peers & registry.indices & PeerSet.from_mask(registry.members.is_dialable)

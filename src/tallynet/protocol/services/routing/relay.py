@@ -96,6 +96,7 @@ class Relay:
         self._detector = detector
         self._height = epoch.height
         self._layout = epoch.layout
+        self._acceptors = epoch.registry.acceptors
         self._acceptor = acceptor
         self._labels = labels
         self._is_taking_over = is_taking_over
@@ -257,6 +258,7 @@ class Relay:
         if sender == self._index or broadcast.node not in (ROOT_NODE, layout.get_node(self._index)):
             return False
         peers = PeerSet.from_indices(layout.ranked[n] for n in layout.get_child_nodes(reply.node))
+        peers &= self._acceptors
         if 2 * len((peers & reply.unreachable) - broadcast.shared_suspicions) <= len(peers):
             return False
         self._outbox.count_mark(Mark.RELAY_BYPASSED)
@@ -289,6 +291,8 @@ class Relay:
         send_reply: Callable[[RelayReply], None],
     ) -> None:
         pending_nodes = set(self._layout.get_child_nodes(node))
+        if not isinstance(chunks.head, Accept):  # intermittent peers need only the labels
+            pending_nodes = {n for n in pending_nodes if self._layout.ranked[n] in self._acceptors}
         broadcast = self._broadcasts[node] = _Broadcast(
             node,
             chunks,
@@ -348,7 +352,8 @@ class Relay:
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
             server = self._select_server(broadcast, child)
             if server is None:
-                broadcast.unreachable |= PeerSet.from_indices([self._layout.ranked[child]])
+                owner = PeerSet.from_indices([self._layout.ranked[child]])
+                broadcast.unreachable |= owner & self._acceptors
                 self._merge_reply(broadcast, child, broadcast.reply, is_complete=True)
             elif broadcast.retries.should_transmit(child, server, delay):
                 if broadcast.servers.get(child) != server:

@@ -227,7 +227,7 @@ class FragmentReconstruction:
         is_slow = is_current and not is_small and needs_delegate(member, cell)
         if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
-        if (member.accepts_inbound and not is_slow) or voter == self._index:
+        if (member.is_dialable and not is_slow) or voter == self._index:
             yield voter
         yield from holders
         yield voter  # an outbound-only one may be connected
