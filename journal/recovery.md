@@ -111,7 +111,8 @@ At 1,000 simulated peers, without the last change, `mass_dropout` takes 8.8, 15.
 - The proposer of round 2 had a 1 Mbit/s link, and its labels took 5.4 s.
 - Round 3 has no fault, and was slower in three runs in a row. The thin voters' uploads began 0.8 s later, and a peer used 151 ms of CPU, not 121. The cause is unknown.
 - The 77 V are mostly `FragmentsReply`, in a round with 2,286 rebuilds and 66,000 requests to repairers. So background repair of earlier rounds
-  goes on during a partition, and is the next thing to bound.
+  goes on during a partition, and is the next thing to bound. At 1,000 simulated peers, its failing rebuilds took 57% of the
+  CPU time of one sampled interval, over half of it to list the repairers. That list is now kept.
 
 ## What remains
 

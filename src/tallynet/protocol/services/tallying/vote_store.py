@@ -61,6 +61,8 @@ class VoteStore:
         self._unsaved: list[Fragment] = []
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
         self._fetches = Fetches()
+        # With (cell index, current height). A failing rebuild searches them on every check.
+        self._repairers: tuple[tuple[int, int] | None, list[int]] = (None, [])
         self._report_time = self._clock.now  # the earliest for the next report of a loss
 
     @property
@@ -199,7 +201,10 @@ class VoteStore:
         """Yield the peers that can have fragments of `cell` from background repair."""
         current = self._history.epoch
         if self.epoch.round_number < current.round_number:
-            yield from iterate_past_repairers(current.layout, self.epoch.height, cell)
+            if (key := (cell.index, current.height)) != self._repairers[0]:
+                peers = iterate_past_repairers(current.layout, self.epoch.height, cell)
+                self._repairers = (key, list(peers))
+            yield from self._repairers[1]
 
     def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
         cell_index = request.cell_index
