@@ -53,9 +53,10 @@ class Addresses:
             "cohort": workload.cohorts[peer] if workload.cohorts else "",
             "outbound_only": int(is_outbound_only),
         }
-        if workload.fleet:
-            row["intermittent"] = int(workload.fleet.devices[peer].role != "always_on")
-            row["port"] = BLOCKED_PORT if is_outbound_only else row["port"]
+        if workload.intermittent_peers:
+            row["intermittent"] = int(peer in workload.intermittent_peers)
+        if workload.fleet and is_outbound_only:
+            row["port"] = BLOCKED_PORT
         return row
 
 
@@ -108,6 +109,7 @@ def create_cluster(
     for peer in joining_peers:  # in order, because the operator issues consecutive indices
         peer_directory, row = get_peer_directory(directory, peer), rows[peer]
         options = ["--outbound-only"] * row.pop("outbound_only")
+        options += ["--intermittent"] * row.pop("intermittent", 0)
         options += [f"--{name.replace('_', '-')}={value}" for name, value in row.items()]
         request, certificate = peer_directory / "request.json", peer_directory / "certificate.json"
         run_command("membership", "request", peer_directory, *options)

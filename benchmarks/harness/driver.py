@@ -114,14 +114,18 @@ class Driver:
         self._rounds[number] = current
         injector.fire_trigger(number, "start")
         self._start_clients(current)
-        is_final = False
+        is_final, sleeping_peers = False, set()
         while not (is_final or self._has_expired(current.start_time + current.last_submit_offset)):
             current.update_triggers()
             await asyncio.sleep(0.05)
             unaffected = injector.find_unaffected_peers()
-            is_final = bool(unaffected) and unaffected <= current.label_holders.keys()
+            if current.label_holders:  # some peer has always just woken, so those are not awaited
+                sleeping_peers |= self._workload.intermittent_peers - unaffected
+            is_final = bool(unaffected) and (
+                unaffected - sleeping_peers <= current.label_holders.keys()
+            )
         current.mark_finished()
-        late_peers = sorted(unaffected - current.label_holders.keys())
+        late_peers = sorted(unaffected - sleeping_peers - current.label_holders.keys())
         self._record_round(number, current.start_time, is_final, lagging_peers, late_peers)
         reads = self._auditor.plan_record_reads(current, unaffected)
         await self._run_all(reads, PROBE_TIMEOUT_SECONDS)

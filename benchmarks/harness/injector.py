@@ -6,7 +6,7 @@ import itertools
 import json
 import shutil
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -28,6 +28,7 @@ from benchmarks.harness.workload import (
 ROLE_QUERY_COUNT = 20
 REMOVAL_RETRY_SECONDS = 5.0
 SNAPSHOT_AGE_ROUNDS = 2
+SLEEP_PAUSE_SHARE = 0.3  # the others are kills
 VOID_JOIN_SECONDS = 20  # for which a peer with a void certificate is observed
 
 StartTask = Callable[[Coroutine[None, None, object]], asyncio.Task]
@@ -62,6 +63,7 @@ class FaultInjector:
         self._tasks: list[asyncio.Task] = []
         self._finishing = asyncio.Event()
         self._state_lock = asyncio.Lock()
+        self._round_number = 0  # the last that has started
 
     def is_unaffected(self, peer: int) -> bool:
         process = self._processes.peers[peer]
@@ -84,6 +86,11 @@ class FaultInjector:
                 self._start_fault(fault)
 
     def fire_trigger(self, round_number: int, trigger: str) -> None:
+        if trigger == "start":
+            if not self._round_number and self._workload.sleep_cycle:
+                for peer in self._select_local(self._workload.intermittent_peers):
+                    self._tasks.append(self._start_task(self._run_sleep_cycle(peer)))
+            self._round_number = round_number
         for fault in self._pending.pop((round_number, trigger), ()):
             self._start_fault(fault)
 
@@ -110,7 +117,7 @@ class FaultInjector:
         if fault.action not in ("join", "remove"):  # these end only with a later round
             self._tasks.append(task)
 
-    def _select_local(self, peers: Sequence[int]) -> list[int]:
+    def _select_local(self, peers: Iterable[int]) -> list[int]:
         return sorted(self._processes.peers.keys() & map(int, peers))
 
     def _get_state_paths(self, fault: Fault, peer: int) -> tuple[Path, Path]:
@@ -147,6 +154,18 @@ class FaultInjector:
                 await self._change_keys(peers)
             case _:
                 await self._kill_peers(fault, peers)
+
+    async def _run_sleep_cycle(self, peer: int) -> None:
+        cycle = self._workload.sleep_cycle
+        random = Random(f"{cycle.seed} {peer}")
+        await self._sleep_unless_finishing(random.uniform(0, cycle.mean_awake_seconds))
+        while self._round_number < self._workload.round_count and not self._finishing.is_set():
+            is_pause = random.random() < SLEEP_PAUSE_SHARE
+            seconds = random.uniform(0, 2 * cycle.mean_asleep_seconds)
+            action = "pause" if is_pause else "kill"
+            fault = Fault(self._round_number, action, duration_seconds=seconds)
+            await (self._pause_peers if is_pause else self._kill_peers)(fault, [peer])
+            await self._sleep_unless_finishing(random.uniform(0, 2 * cycle.mean_awake_seconds))
 
     async def _wait_for_end(self, fault: Fault) -> bool:
         """Return False at once for a fault that is never undone."""

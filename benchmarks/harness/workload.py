@@ -60,6 +60,18 @@ class Fault:
     duration_seconds: float | None = None
 
 
+@dataclass(frozen=True)
+class SleepCycle:
+    """Until the last round, each intermittent peer runs and sleeps in turn, whatever the rounds do.
+
+    Each period is uniform from 0 to twice its mean. Sleep is a `kill` or a `pause`.
+    """
+
+    mean_awake_seconds: float
+    mean_asleep_seconds: float
+    seed: int
+
+
 @dataclass(frozen=True, kw_only=True)
 class Workload:
     links: Sequence[Link]  # by peer. Without the emulator, they are only the roster's hints.
@@ -70,6 +82,8 @@ class Workload:
     faults: Sequence[Fault] = ()
     cohorts: Sequence[str] | None = None
     outbound_only: Sequence[bool] | None = None  # only in the roster: no firewall enforces it
+    intermittent_peers: frozenset[int] = frozenset()  # the others are the acceptors
+    sleep_cycle: SleepCycle | None = None
     declared_links: Sequence[Link] | None = None  # the roster's hints, if they are not `links`
     learner_peers: Sequence[int] = ()  # they vote through tallynet's training loop
     repeat_rate: float = 0.0  # the probability that a client repeats its PUT

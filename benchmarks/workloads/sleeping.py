@@ -15,7 +15,7 @@ def build_sleeping_fleet(
     seed: int,
     day_seconds: float = 600.0,
     days: float = 2.0,
-    always_on_percent: float = 0.0,
+    always_on_percent: float = 10.0,
     inbound_percent: float = 30.0,
     time_zones: int = 4,
     online_percent: float = 30.0,
@@ -49,6 +49,7 @@ def build_sleeping_fleet(
         ),
         fleet=fleet,
         outbound_only=[device.role == "outbound_only" for device in devices],
+        intermittent_peers=frozenset(i for i, d in enumerate(devices) if d.role != "always_on"),
         settings={"straggler_timeout_seconds": straggler_timeout},
         inclusive_rounds=(),
     )

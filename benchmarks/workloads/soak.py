@@ -10,6 +10,7 @@ from benchmarks.harness.workload import (
     FAST_LINK,
     MEDIUM_LINK,
     Fault,
+    SleepCycle,
     Workload,
     draw_outbound_only,
     get_own_cohort,
@@ -30,6 +31,7 @@ ACTION_WEIGHTS = {
 # in 100 rounds, plus the removals, stays below the 30% that a retained tally survives.
 DISK_LOSS_SHARE = 0.15
 MAX_FAULT_SECONDS = 10
+MIN_HOLDER_COUNT = 5  # with fewer, one disk loss and one removal can exceed the fault bounds
 
 
 def build_soak(
@@ -46,12 +48,17 @@ def build_soak(
     recovery_seconds: float = 30.0,
     has_damage: bool = False,
     minimum_label_votes: int = 1,
+    intermittent_share: float = 0.0,
+    awake_seconds: float = 8.0,
+    asleep_seconds: float = 12.0,
 ) -> Workload:
     """Kills, pauses, partitions, wipes, rollbacks, and conflicting and invalid requests.
 
     The last round has no fault, starts after `recovery_seconds`, and must count every vote.
     With `faults_per_round=0`, it is the load for faults that are injected from outside.
     With `has_damage`, damaged databases replace half of the wipes and rollbacks.
+    `intermittent_share` of the peers also run and sleep in turn, for `awake_seconds` and
+    `asleep_seconds` on average, and vote when they wake. The last round waits until all are awake.
     """
     random, change_count = Random(seed), int(change_share * peer_count)
     peers = range(peer_count)
@@ -82,6 +89,17 @@ def build_soak(
             action, group = random.choice(disk_actions), random.sample(permanent, 1)
             faults.append(Fault(number, action, group, "half_acknowledged", 0, 1))
 
+    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
+    intermittent = frozenset(random.sample(peers, int(intermittent_share * peer_count)))
+    if intermittent:
+        recovery_seconds += 2 * asleep_seconds
+        holder_count = sum(not (outbound_only[p] or p in intermittent) for p in permanent)
+        if holder_count < MIN_HOLDER_COUNT:
+            raise ValueError(
+                f"{holder_count} permanent peers are always on and accept connections; expected at "
+                f"least {MIN_HOLDER_COUNT}. Raise --peers, or lower intermittent_share"
+            )
+
     def generate_submit_times(round_number: int) -> NDArray[np.float64]:
         times = np.random.default_rng([seed, round_number]).random(peer_count) * voting_seconds
         return times + recovery_seconds * (round_number == round_count)
@@ -97,7 +115,9 @@ def build_soak(
         generate_submit_times=generate_submit_times,
         faults=faults,
         cohorts=[get_own_cohort(p) if p in changing else f"c{p % 5}" for p in peers],
-        outbound_only=draw_outbound_only(peer_count, seed, outbound_only_share),
+        outbound_only=outbound_only,
+        intermittent_peers=intermittent,
+        sleep_cycle=SleepCycle(awake_seconds, asleep_seconds, seed),
         learner_peers=learners,
         repeat_rate=0.05,
         extra_request_rate=0.05,

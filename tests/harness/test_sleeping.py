@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from benchmarks.harness.history import FaultInterval
 from benchmarks.harness.mutations import FLEET_MUTATIONS, MUTATIONS, apply_mutations
 from benchmarks.harness.sleeping.fleet import (
     MIN_SESSION_SECONDS,
@@ -15,7 +16,15 @@ from benchmarks.harness.sleeping.fleet import (
 from benchmarks.harness.sleeping.summary import format_fleet, summarize_fleet
 from benchmarks.workloads import load_workload
 from benchmarks.workloads.charging import MIN_GAP_SECONDS, ChargingModel
-from tests.harness.histories import PEERS, build_fleet_history
+from tests.harness.histories import (
+    PEERS,
+    add_events,
+    build_fleet_history,
+    build_history,
+    build_vote,
+    edit_workload,
+    find_rules,
+)
 
 
 def build_visitor(*start_times):
@@ -69,7 +78,7 @@ def test_schedule_has_the_requested_shares_and_separate_sessions():
     ("parameters", "message"),
     [
         ({"days": 0.1}, "the ideal server finishes"),
-        ({"days": 4}, "inbound devices are online"),
+        ({"days": 4, "always_on_percent": 0}, "inbound devices are online"),
         ({"online_percent": 101}, "percentages from 0 to 100"),
     ],
 )
@@ -107,3 +116,33 @@ def test_summary_tells_new_visits_from_unacknowledged_ones():
     assert [group["count"] for group in summary["visits"].values()] == [5, 0, 5]
     assert summary["visits"]["new"]["acknowledgement_seconds"]["p50"] == 2.1
     assert "5 new visits; KB, mean/max: 1/1 sent, 2/2 received" in "\n".join(format_fleet(summary))
+
+
+def build_intermittent_history(intermittent_peers, faults, early_voters=()):
+    """Round 1 has its votes at time 10, but those of `early_voters` at 8. Faults begin at 9."""
+    history = edit_workload(build_history(), intermittent_peers=frozenset(intermittent_peers))
+    intervals = [FaultInterval(kind, peer, 9, 16) for kind in faults for peer in faults[kind]]
+    return add_events(*intervals, *(build_vote(p, 1, 8) for p in early_voters), history=history)
+
+
+@pytest.mark.parametrize(
+    ("intermittent_peers", "faults", "early_voters", "expected_rules"),
+    [
+        ({2, 3, 4}, {"down": [2, 3, 4]}, [], set()),
+        ({2, 3, 4}, {"down": [0]}, [], {"final_without_quorum_online"}),
+        # A minority with the acceptors finishes the open round, but only with votes that it has.
+        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3, 4], set()),
+        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3], {"final_behind_cut"}),
+        ({0, 1}, {"cut_off": [0, 1]}, [2, 3, 4], {"final_behind_cut", "cut_off_vote_final"}),
+    ],
+)
+def test_promise_5_with_intermittent_peers(
+    intermittent_peers, faults, early_voters, expected_rules
+):
+    history = build_intermittent_history(intermittent_peers, faults, early_voters)
+    assert find_rules(history) == expected_rules
+
+
+def test_intermittent_peers_count_in_the_quorum_of_votes():
+    history = build_history(participants=range(2))
+    assert "below_quorum" in find_rules(edit_workload(history, intermittent_peers={2, 3, 4}))

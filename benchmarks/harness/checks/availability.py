@@ -90,11 +90,10 @@ def check_progress(history: History) -> Violations:
     for number in history.records:
         start, stop = history.get_last_submit_time(number), history.final_times[number]
         if start and stop - start > PROGRESS_TIMEOUT_SECONDS:
+            times = range(math.ceil(start), math.floor(stop))
             healthy_seconds = sum(
-                history.has_quorum(
-                    number, history.find_healthy_peers(UNAVAILABLE_KINDS, time, time)
-                )
-                for time in range(math.ceil(start), math.floor(stop))
+                history.has_quorum(number, peers) and history.has_acceptor_quorum(number, peers)
+                for peers in (history.find_healthy_peers(UNAVAILABLE_KINDS, t, t) for t in times)
             )
             if healthy_seconds > PROGRESS_TIMEOUT_SECONDS:
                 yield "round_stalled", f"round {number}: {healthy_seconds} s with a quorum"
