@@ -47,6 +47,12 @@ class Settings(Struct, frozen=True, kw_only=True):
     # A probe whose best class has fewer votes gets no label, so that no label shows what only a few
     # peers have seen. Above 1, labels have count exponents, and a tally needs a permission.
     minimum_label_votes: int = 1
+    # A round that has its quorum stays open until this share of the peers has voted, but at most
+    # for `target_timeout_seconds`. A higher target includes more time zones in each round. It is
+    # the quorum because it costs rounds; raise it if intermittent peers wake at different hours.
+    # See journal/target-participation.md.
+    target_participation_percent: int = MINIMUM_QUORUM_PERCENT
+    target_timeout_seconds: float = 6 * 3_600.0
 
     def __post_init__(self) -> None:
         limits = {
@@ -63,6 +69,8 @@ class Settings(Struct, frozen=True, kw_only=True):
             "relay_fanout": (2, 64),
             "relay_chunk_bytes": (16, 2**20),
             "minimum_label_votes": (1, MAX_PEER_INDEX + 1),
+            "target_participation_percent": (MINIMUM_QUORUM_PERCENT, 100),
+            "target_timeout_seconds": (0, 7 * 86_400),
         }
         check_field_ranges(self, limits)
 
