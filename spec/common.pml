@@ -25,6 +25,12 @@
 #define RESTART_PEERS 0
 #endif
 
+/* These are registered, but are no acceptors. */
+#ifndef INTERMITTENT_PEERS
+#define INTERMITTENT_PEERS 0
+#endif
+#define ACCEPTORS(registry) ((registry) & ~INTERMITTENT_PEERS)
+
 #define NONE 0
 
 /* Phases of a proposer. */

@@ -44,6 +44,9 @@ WRONG_HOLDER_LOG = "acceptors["
 STALE_CONFIRMATION = "chosen_height_at_start"
 FALSELY_FRESH = f"status!={ord('F')}"
 FALSELY_SUSPECT = "rolled_back"
+BOTH_SIDES_DECIDE = "sides[1].has_decided"
+MINORITY_DECIDES = "intermittent_peers!=0"
+MINORITY_FINISHES_TWO_ROUNDS = "finished_round_count"
 
 # An arbitrary copy includes disks that never existed. A counterexample must not depend on one.
 INITIAL = "ONLY_INITIAL_COPY"
@@ -72,6 +75,17 @@ _GROWTH = {
     "REGISTRY_OF_PROPOSER_1": {0, 1, 2},
 }
 _wiped_genesis = configure_model("membership", N=3, WIPE_PEERS={0}, **_GROWTH)
+_ONE_INTERMITTENT_PEER = {"N": 4, "INTERMITTENT_PEERS": {3}}
+_intermittent_freshness = configure_model(
+    "freshness", INITIAL, ROLLBACK_PEERS={3}, WIPE_PEERS={3}, **_ONE_INTERMITTENT_PEER
+)
+_intermittent_membership = configure_model(
+    "membership",
+    GENESIS_REGISTRY={0, 1, 2, 3},
+    REGISTRY_OF_PROPOSER_0={1, 2, 3},
+    **_ONE_INTERMITTENT_PEER,
+)
+_partition = configure_model("partition", N=5)
 
 REMOVED_RULES = [
     *remove_rule(_decision, "BUG_NO_ADOPTION", TWO_DECISIONS),
@@ -101,10 +115,17 @@ REMOVED_RULES = [
     *remove_rule(_freshness, "BUG_CONFIRMATION_WITHOUT_QUORUM", STALE_CONFIRMATION),
     *remove_rule(_freshness, "BUG_FRESH_AT_CONFIRMED_HEIGHT", FALSELY_FRESH),
     *remove_rule(_freshness, "BUG_CONFIRMATION_ERASES_MARKER", FALSELY_SUSPECT),
+    *remove_rule(_intermittent_freshness, "BUG_READINESS_COPIED", STALE_CONFIRMATION),
     *remove_rule(_membership, "BUG_REGISTRY_BEFORE_CHOSEN", TWO_DECISIONS),
     *remove_rule(_membership, "BUG_UNREGISTERED_PEER_COUNTS", TWO_DECISIONS),
     *remove_rule(_membership, "BUG_ANSWER_AT_PASSED_HEIGHT", TWO_DECISIONS),
     *remove_rule(_wiped_genesis, "BUG_NO_WIPED_LIMIT", TWO_DECISIONS),
+    *remove_rule(_intermittent_membership, "BUG_LOWER_DECISION_ADOPTED", TWO_DECISIONS),
+    *remove_rule(_intermittent_membership, "BUG_INTERMITTENT_PEER_COUNTS", TWO_DECISIONS),
+    *remove_rule(_partition, "BUG_AWAKE_PEERS_ARE_ACCEPTORS", BOTH_SIDES_DECIDE),
+    *remove_rule(_partition, "BUG_ALWAYS_ON_PEER_OMITTED", MINORITY_DECIDES),
+    *remove_rule(_partition, "BUG_VOTE_QUORUM_OF_ACCEPTORS", MINORITY_FINISHES_TWO_ROUNDS),
+    *remove_rule(_partition, "BUG_EARLY_VOTE", MINORITY_FINISHES_TWO_ROUNDS),
 ]
 
 # Every rule is in place, and the faults are just beyond the bounds.
@@ -125,6 +146,7 @@ EXCEEDED_BOUNDS = [
         ),
         STALE_CONFIRMATION,
     ),
+    *exceed_bound(_partition.add_macros("CLAIM_MINORITY_DECIDES_NOTHING"), "has_decided"),
 ]
 
 _ALL_FAULTS_ON_PEER_0 = {"ROLLBACK_PEERS": {0}, "WIPE_PEERS": {0}}
@@ -159,6 +181,10 @@ LARGE_SEARCHES = [
         REGISTRY_OF_PROPOSER_1={0, 1},
         ROLLBACK_PEERS={0},
     ),
+    configure_model(
+        "freshness", BALLOTS=3, ROLLBACK_PEERS={0, 3}, WIPE_PEERS={3}, **_ONE_INTERMITTENT_PEER
+    ),
+    configure_model("partition", N=7, MINORITY={0, 1, 2}),
     configure_model("cell_log", N=3, LOG_LIMIT=3),
     configure_model(
         "cell_log", ONE_KIND, "WITH_KNOWN_LOG", INITIAL, N=3, BALLOTS=3, ROLLBACK_PEERS={0}

@@ -9,13 +9,15 @@
  *   - a process is confirmed at a height only if that height was not chosen when it started.
  *
  * The fault bounds apply to each height by itself: different peers may fail in different heights.
+ * An intermittent peer answers nothing, so its faults count for no bound.
  * Of the content of a decision, only the nonces matter here.
  */
 
 #include "common.pml"
 
 #ifndef LOSS_LIMIT
-#define LOSS_LIMIT (N / 2) /* peers that lose answers of one height through any fault */
+/* Acceptors that lose answers of one height through any fault. */
+#define LOSS_LIMIT (COUNT(ACCEPTORS(ALL_PEERS)) / 2)
 #endif
 
 /* Proposers 0 and 1 compete for height 1, and the others for height 2. Each may start its ballot
@@ -91,7 +93,9 @@ inline answer_request(proposer) {
     status = 0
 }
 
-#define MAY_ANSWER (A.height == HEIGHT(proposer) && BALLOT(proposer) >= A.promised_ballot)
+#define MAY_ANSWER \
+    (!CONTAINS(INTERMITTENT_PEERS, peer) && \
+     A.height == HEIGHT(proposer) && BALLOT(proposer) >= A.promised_ballot)
 
 /* Deliver a request of `proposer` to `peer`, however old, and the answer to `proposer`. */
 inline deliver_request(proposer) {
@@ -106,7 +110,7 @@ inline deliver_request(proposer) {
         answer_request(proposer);
         A.has_accepted = true;
         if
-        :: IS_QUORUM(P.answers, ALL_PEERS) ->
+        :: IS_QUORUM(P.answers, ACCEPTORS(ALL_PEERS)) ->
             printf("proposer %d learns height %d\n", proposer, HEIGHT(proposer));
             chosen_height = (HEIGHT(proposer) > chosen_height -> HEIGHT(proposer) : chosen_height);
             /* Only the second ballot of a height can adopt a decision: that of the first. */
@@ -217,6 +221,14 @@ proctype run_peer(byte peer) {
     ANY_PROPOSER(deliver_request)
     :: deliver_freshness_reply(1)
     :: deliver_freshness_reply(2)
+#ifdef BUG_READINESS_COPIED
+    /* Peer 0 is ready, and answers a request with its own height and no poll. */
+    :: d_step {
+        A.confirmed_height == EVERY_HEIGHT && peers[0].confirmed_height <= peers[0].height;
+        INSTANCE(peers[0].height).confirmations =
+            INSTANCE(peers[0].height).confirmations | BIT(peer)
+    }
+#endif
     :: d_step { A.height <= chosen_height && A.height < HEIGHTS; enter_height(A.height + 1) }
     :: d_step { CONTAINS(RESTART_PEERS, peer); restart_process() }
 #ifdef ONLY_INITIAL_COPY
@@ -252,7 +264,7 @@ inline receive_freshness_requests() {
 #ifdef BUG_CONFIRMATION_WITHOUT_QUORUM
 #define IS_PREPARED (ANSWERED(P.answers) != 0)
 #else
-#define IS_PREPARED IS_QUORUM(P.answers, ALL_PEERS)
+#define IS_PREPARED IS_QUORUM(P.answers, ACCEPTORS(ALL_PEERS))
 #endif
 
 inline confirm_requests() {

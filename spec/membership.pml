@@ -1,4 +1,5 @@
-/* A membership change: the decision of height 1 fixes the acceptors of height 2.
+/* A membership change: the decision of height 1 fixes the registry of height 2, and so its
+ * acceptors: the members that are not intermittent.
  *
  * Proposers 0 and 1 compete for height 1, each with another registry. Proposers 2 and 3 compete
  * for height 2. Property: at each height, no two proposers learn different decisions.
@@ -28,7 +29,7 @@
 
 typedef Proposer {
     byte phase = IDLE;
-    byte registry; /* the acceptors of its height */
+    byte registry; /* of its height */
     byte highest_ballot; /* highest accepted ballot in the promises so far */
     byte decision;
     Answers answers
@@ -56,7 +57,11 @@ byte chosen_decisions[2];
 #ifdef BUG_UNREGISTERED_PEER_COUNTS
 #define IS_ACCEPTOR true
 #else
+#ifdef BUG_INTERMITTENT_PEER_COUNTS
 #define IS_ACCEPTOR CONTAINS(P.registry, peer)
+#else
+#define IS_ACCEPTOR CONTAINS(ACCEPTORS(P.registry), peer)
+#endif
 #endif
 #define MAY_ANSWER \
     (IS_ACCEPTOR && A.height == HEIGHT(proposer) && BALLOT(proposer) >= A.promised_ballot)
@@ -105,7 +110,7 @@ inline handle_accepted(proposer) {
     TRACE_ANSWER(STATUS);
     record_answer(P.answers, peer, STATUS);
     if
-    :: IS_QUORUM(P.answers, P.registry) ->
+    :: IS_QUORUM(P.answers, ACCEPTORS(P.registry)) ->
         printf("proposer %d learns decision %d\n", proposer, P.decision);
         assert(CHOSEN(HEIGHT(proposer)) == NONE || CHOSEN(HEIGHT(proposer)) == P.decision);
         CHOSEN(HEIGHT(proposer)) = P.decision;
@@ -126,6 +131,9 @@ proctype run_peer(byte peer) {
     do
     ANY_PROPOSER(deliver_request)
     :: d_step { A.height == 1 && CHOSEN(1) != NONE; enter_height(2) }
+#ifdef BUG_LOWER_DECISION_ADOPTED
+    :: d_step { A.height == 2; printf("peer %d returns to height 1\n", peer); enter_height(1) }
+#endif
     :: d_step { CONTAINS(RESTART_PEERS, peer); A.confirmed_height = UNDECIDED_HEIGHT }
     :: d_step {
         /* The copy is the initial disk, which knows only the genesis. */
@@ -162,7 +170,7 @@ proctype run_proposer(byte proposer) {
         P.decision = OWN_DECISION(proposer)
     }
     d_step {
-        P.phase == PREPARING && IS_QUORUM(P.answers, P.registry);
+        P.phase == PREPARING && IS_QUORUM(P.answers, ACCEPTORS(P.registry));
         P.highest_ballot = NONE;
         clear_answers(P.answers);
         P.phase = ACCEPTING
