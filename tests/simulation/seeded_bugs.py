@@ -6,11 +6,13 @@ from dataclasses import dataclass
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.quorum import QuorumRule
+from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.registry import Registry
-from tallynet.protocol.replication.acceptors import DurableAcceptor
+from tallynet.protocol.replication.acceptors import DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.receipt_reporter import ReceiptReporter
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
@@ -62,6 +64,16 @@ def has_duels(scenario: Scenario) -> bool:
 def has_cohort_minimum(scenario: Scenario) -> bool:
     cohorts = {member.cohort for member in scenario.genesis.members}
     return len(cohorts) > 1 and scenario.genesis.settings.cohort_minimum_percent > 50
+
+
+def has_sleeping_majority(scenario: Scenario) -> bool:
+    members = scenario.genesis.members
+    return 2 * sum(member.is_intermittent for member in members) > len(members)
+
+
+def has_three_acceptors_and_sleep(scenario: Scenario) -> bool:
+    acceptor_count = sum(not member.is_intermittent for member in scenario.genesis.members)
+    return acceptor_count == 3 and scenario.sleep.day_seconds > 0
 
 
 _FORK_CHECKS = {"one_decision", "one_closed_set", "one_admission", "closed_set"}
@@ -158,6 +170,36 @@ SEEDED_BUGS = {
             )
         ],
         has_late_votes,
+    ),
+    "quorum_of_votes_counts_only_acceptors": SeededBug(
+        {"quorum"},
+        [Patch(Registry.compute_quorum, "len(self.members)", "len(self.acceptors)")],
+        has_sleeping_majority,
+    ),
+    "always_on_peer_is_no_acceptor": SeededBug(
+        {"quorum"},
+        [
+            Patch(
+                Layout.__init__,
+                "build_fleet_rule(settings, registry.acceptors)",
+                "build_fleet_rule(settings, PeerSet.from_indices(list(registry.acceptors)[:1]))",
+            )
+        ],
+        has_three_acceptors_and_sleep,
+    ),
+    "intermittent_peer_accepts": SeededBug(
+        {"role"},
+        [
+            Patch(
+                FleetAcceptor._answer_request, "not in self._epoch.layout.fleet_rule.members", "< 0"
+            )
+        ],
+        has_sleeping_majority,
+    ),
+    "vote_is_taken_before_its_round_opens": SeededBug(
+        {"order"},
+        [Patch(ClientRequests.submit_vote, "if round_number == ", "if round_number >= ")],
+        has_sleeping_majority,
     ),
     "cohort_minimum_is_ignored": SeededBug(
         {"quorum"},

@@ -127,7 +127,7 @@ def test_cell_leaders_that_suspect_all_voters_do_not_shrink_the_next_layout():
     simulation.hooks.on_send.insert(0, report_all_unreachable)
 
     reachable = run_round(simulation, range(12)).decision.reachable
-    assert len(reachable) >= simulation.chain.compute_quorum(height=2)
+    assert len(reachable) >= simulation.chain.compute_decision_quorum(height=2)
 
 
 def test_holder_that_missed_the_close_fetches_the_closed_set():

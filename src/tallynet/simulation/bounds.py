@@ -28,6 +28,8 @@ class FaultBounds:
 
     def claim_loss(self, peer: int, first_height: int, is_rollback: bool) -> bool:
         """Record that `peer` loses its state from `first_height` on, if all instances allow it."""
+        if self._simulation.nodes[peer].member.is_intermittent:
+            return True
         if self._disk_model is DiskModel.UNLIMITED_WIPES:
             return not is_rollback
         self._forget_settled_heights()
@@ -56,17 +58,16 @@ class FaultBounds:
 
     def can_decide(self, peers: PeerSet, height: int) -> bool:
         """Return whether `peers` alone must be able to make a round final at `height`."""
-        registry = self._chain.get_epoch(height).registry
-        peers &= registry.indices
-        if peers == registry.indices:
-            return True
+        chain, acceptors = self._chain, self._chain.get_acceptors(height)
+        if not (chain.is_sufficient(peers, height) and chain.is_decision_quorum(peers, height)):
+            return False
+        peers &= acceptors
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
         restarted_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
         margin = min(restarted_count, self._compute_fleet_tolerance(height))
-        return (
-            len(with_disk) >= len(registry.members) // 2 + 1 + margin
-            and self._chain.is_sufficient(peers, height)
-            and any(registry.members[peer].is_dialable for peer in peers)
+        return peers == acceptors or (
+            len(with_disk) >= len(acceptors) // 2 + 1 + margin
+            and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
 
     def is_tally_recoverable(self, round_number: int) -> bool:
@@ -91,7 +92,7 @@ class FaultBounds:
         return True
 
     def _can_recover(self, new_wiped: set[int], new_removals: set[int]) -> bool:
-        """Return whether at most half of the peers of the current and the next height are wiped.
+        """Return whether at most half of the acceptors of this and the next height are wiped.
 
         A peer is wiped up to the height at which a quorum confirms it, also for heights that it
         never reached. It answers as wiped until it has the decision of that height.
@@ -99,9 +100,10 @@ class FaultBounds:
         wiped = new_wiped | {
             peer
             for peer, node in self._simulation.nodes.items()
-            if self._is_wiped(peer, node.storage.get_height())
+            if self._is_wiped(peer, node.storage.get_height()) and not node.member.is_intermittent
         }
-        intact = set(self._simulation.registered) - wiped - self._removals - new_removals
+        acceptors = self._chain.get_acceptors(self._chain.epoch.height)
+        intact = set(acceptors) - wiped - self._removals - new_removals
         return len(wiped - self._chain.epoch.registry.removed) <= len(intact)
 
     def _is_loss_tolerated(self, peer: int, height: int, is_rollback: bool) -> bool:
@@ -121,18 +123,18 @@ class FaultBounds:
         """Yield the members and the rollback tolerance of each instance that includes `peer`."""
         epoch = self._chain.get_epoch(height)
         if (cell := epoch.layout.get_cell(peer)) is not None:
-            yield epoch.registry.indices, self._compute_fleet_tolerance(height)
+            yield self._chain.get_acceptors(height), self._compute_fleet_tolerance(height)
             if peer in cell.holders and height != BOOTSTRAP_HEIGHT:
                 yield cell.rule.members, max(1, len(cell.holders) // 10)
 
     def _compute_fleet_tolerance(self, height: int) -> int:
-        registered_count = len(self._chain.get_epoch(height).registry.members)
-        return max(1, self._chain.compute_quorum(height) - registered_count // 2 - 1)
+        majority = len(self._chain.get_acceptors(height)) // 2 + 1
+        return max(1, self._chain.compute_decision_quorum(height) - majority)
 
     def _forget_settled_heights(self) -> None:
         """Losses stop counting once every member has the decision and its labels on disk again."""
         for height in [height for height in self._lost if height < self._chain.epoch.height]:
-            members, nodes = self._chain.get_epoch(height).registry.members, self._simulation.nodes
+            members, nodes = self._chain.get_acceptors(height), self._simulation.nodes
             if all(self._has_result(nodes[peer].storage, height) for peer in members):
                 del self._lost[height]
                 self._rolled_back.pop(height, None)

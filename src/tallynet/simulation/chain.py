@@ -28,6 +28,7 @@ class Chain:
         self._hooks = environment.hooks
         self._history = History(environment.scenario.genesis, Disk(Storage()))
         self._epochs = [self._history.epoch]
+        self._acceptors: dict[int, PeerSet] = {}  # by height
         self._process_heights: WeakKeyDictionary[Process, int] = WeakKeyDictionary()
         environment.hooks.on_start.append(self.observe_process)
         environment.hooks.on_progress.append(self.observe_process)
@@ -40,14 +41,25 @@ class Chain:
     def get_epoch(self, height: int) -> Epoch:
         return self._epochs[height - 1]
 
-    def compute_quorum(self, height: int) -> int:
-        registered_count = len(self.get_epoch(height).registry.members)
-        return compute_minimum(registered_count, self._settings.quorum_percent)
+    def get_acceptors(self, height: int) -> PeerSet:
+        """Return every registered peer that is not intermittent, whatever the protocol thinks."""
+        if height not in self._acceptors:
+            members = self.get_epoch(height).registry.members.values()
+            always_on = (member.index for member in members if not member.is_intermittent)
+            self._acceptors[height] = PeerSet.from_indices(always_on)
+        return self._acceptors[height]
+
+    def compute_decision_quorum(self, height: int) -> int:
+        return compute_minimum(len(self.get_acceptors(height)), self._settings.quorum_percent)
+
+    def is_decision_quorum(self, peers: PeerSet, height: int) -> bool:
+        return len(peers & self.get_acceptors(height)) >= self.compute_decision_quorum(height)
 
     def is_sufficient(self, participants: PeerSet, height: int) -> bool:
-        """Return whether `participants` meet the quorum and the minimum of every cohort."""
+        """Return whether `participants` are enough of all registered peers, and of each cohort."""
         registry, percent = self.get_epoch(height).registry, self._settings.cohort_minimum_percent
-        return len(participants & registry.indices) >= self.compute_quorum(height) and all(
+        quorum = compute_minimum(len(registry.members), self._settings.quorum_percent)
+        return len(participants & registry.indices) >= quorum and all(
             len(participants & cohort) >= compute_minimum(len(cohort), percent)
             for cohort in registry.cohorts.values()
         )
@@ -78,8 +90,7 @@ class Chain:
         self.decisions.append(decision)
         self._history.append_decisions([decision])
         self._epochs.append(self._history.epoch)
-        reachable_count = len(decision.reachable & self.epoch.registry.indices)
-        if reachable_count < self.compute_quorum(self.epoch.height):
+        if not self.is_decision_quorum(decision.reachable, self.epoch.height):
             raise ViolationError("membership", f"no quorum is reachable after {decision}")
         for listener in self.on_decision:
             listener(decision)

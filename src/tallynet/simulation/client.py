@@ -128,10 +128,9 @@ class Client:
 
     def _send_answer(self, process: Process, round_number: int, answer: str) -> None:
         def receive_answer() -> None:
-            if (round_number, answer) not in self.answer_times:
-                self.answer_times[round_number, answer] = self._scheduler.now
-                for listener in self.node.environment.hooks.on_answer:
-                    listener(process, round_number, answer)
+            self.answer_times.setdefault((round_number, answer), self._scheduler.now)
+            for listener in self.node.environment.hooks.on_answer:
+                listener(process, round_number, answer)
 
         self.node.run_job(machine.HTTP_REQUEST_SECONDS, receive_answer)
 

@@ -17,7 +17,7 @@ from tallynet.simulation.frames import FAULT_TYPES, get_fault_type
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
 from tallynet.simulation.network import Cut
 from tallynet.simulation.node import Node, Process
-from tallynet.simulation.scenario import Fault, LinkFaults, build_member
+from tallynet.simulation.scenario import Fault, LinkFaults
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
@@ -138,9 +138,11 @@ class FaultInjector:
                 self._random.random() * max_delay, partial(self._armed.pop(trigger), node)
             )
 
-    def _handle_answer(self, process: Process, _: int, answer: str) -> None:
-        probability = self._scenario.workload.sleep_probability
-        if answer == VoteState.ACKNOWLEDGED.value and self._random.random() < probability:
+    def _handle_answer(self, process: Process, round_number: int, _: str) -> None:
+        times = self._simulation.clients[process.index].answer_times
+        time = times.get((round_number, VoteState.ACKNOWLEDGED.value))
+        is_new = time == self._simulation.scheduler.now
+        if is_new and self._random.random() < self._scenario.workload.sleep_probability:
             self._call_later(0, partial(self._crash_node, process.node))
 
     def _draw_duration(self) -> float:
@@ -201,7 +203,7 @@ class FaultInjector:
     def _diverge_node(self, node: Node) -> None:
         simulation = self._simulation
         has_chain = all(other.storage.get_height() > 1 for other in simulation.nodes.values())
-        if has_chain and node.process is not None and len(node.process.peer.registry.members) > 1:
+        if has_chain and node.process is not None and len(node.process.peer.registry.acceptors) > 1:
             self._crash_node(node)
             start_diverged_process(simulation, node.index)
 
@@ -303,10 +305,8 @@ class FaultInjector:
     def _split_history(self, node: Node) -> None:
         """Let a bare quorum commit; then leave only the other members, and those that forget it."""
         simulation, epoch = self._simulation, self._simulation.chain.epoch
-        members, quorum = (
-            list(epoch.registry.indices),
-            simulation.chain.compute_quorum(epoch.height),
-        )
+        members = list(simulation.chain.get_acceptors(epoch.height))
+        quorum = simulation.chain.compute_decision_quorum(epoch.height)
         trigger, cell = self._random.choice(_SPLIT_TRIGGERS), epoch.layout.get_cell(node.index)
         if cell is not None and trigger is not Decided:
             members, quorum = list(cell.holders), len(cell.holders) // 2 + 1
@@ -339,10 +339,7 @@ class FaultInjector:
     def _join_node(self, node: Node) -> None:
         nodes = self._simulation.nodes
         if len(nodes) < len(self._scenario.genesis.members) + _MAX_JOIN_COUNT:
-            model = node.member
-            member = build_member(
-                len(nodes), model.uplink_kbps, model.cohort, model.accepts_inbound
-            )
+            member = replace(node.member, index=len(nodes), signature=b"")
             self._simulation.add_node(member).start_process()
 
     def _remove_nodes(self, node: Node) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from tallynet.consensus.messages import NO_BALLOT, Reply
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellReply
@@ -115,6 +116,9 @@ class InvariantChecker:
 
     def _check_batch(self, process: Process, batch: WriteBatch) -> None:
         for (table, height, name), row in batch.rows.items():
+            if process.node.member.is_intermittent and table in (Table.ACCEPTOR, Table.FRAGMENT):
+                detail = f"the intermittent peer {process.index} writes to {table.name} {height}"
+                raise ViolationError("role", detail)
             if table is Table.CLOSED_SET:
                 checksum = compute_closed_set_checksum(decode_value(row, Admissions))
                 self._check_checksum(height, int.from_bytes(name), checksum)
@@ -201,7 +205,7 @@ class InvariantChecker:
     def _check_decision(self, decision: Decision) -> None:
         ledger = self._ledger.heights[decision.height]
         acceptors = ledger.decision_acceptors[decision.compute_hash()]
-        if len(acceptors) < self._chain.compute_quorum(decision.height):
+        if not self._chain.is_decision_quorum(PeerSet.from_indices(acceptors), decision.height):
             raise ViolationError("quorum", f"only the peers {acceptors} have fsynced {decision}")
         if isinstance(decision.outcome, Final):
             for cell in self._chain.get_epoch(decision.height).layout.cells:

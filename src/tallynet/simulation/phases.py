@@ -5,8 +5,10 @@ from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import enforce_budgets
+from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.scenario import DiskModel, Workload
@@ -31,12 +33,18 @@ class Phases:
         self._random = simulation.random
         self._bounds = FaultBounds(simulation)
         self._traffic = Traffic(simulation)
+        self._cycle = DailyCycle(simulation)
+        # A round may take days: a vote may just miss a visit, an abort may lose one whose voter is
+        # asleep, and the round may wait for its participation target.
+        self._sleep_seconds = 4 * self._scenario.sleep.day_seconds
         self._core = NO_PEERS
 
     def run_scenario(self) -> None:
         simulation = self._simulation
-        for node in simulation.nodes.values():
+        for peer in simulation.chain.get_acceptors(BOOTSTRAP_HEIGHT):
+            node = simulation.nodes[peer]
             simulation.scheduler.call_later(self._random.random(), node.start_process)
+        self._cycle.start_cycle()
         if self._scenario.is_maintenance:
             Maintenance(simulation).run_scenario()
         elif self._scenario.is_fault_free:
@@ -55,14 +63,19 @@ class Phases:
         with enforce_budgets(self._simulation, max_abort_count):
             run_phase()
 
+    def _wait_for_start_up(self) -> None:
+        acceptors = self._simulation.chain.get_acceptors(BOOTSTRAP_HEIGHT)
+        self._simulation.wait_for_catch_up(acceptors, CATCH_UP_TIMEOUT_SECONDS)
+
     def _run_without_faults(self) -> None:
         simulation = self._simulation
-        simulation.wait_for_catch_up(simulation.nodes, CATCH_UP_TIMEOUT_SECONDS)
+        self._wait_for_start_up()
         self._traffic.start_voting(self._scenario.round_count, self._scenario.workload)
         self._traffic.start_random_requests()
         for round_number in range(1, self._scenario.round_count + 1):
-            final_round = simulation.wait_for_round(round_number, FAULT_FREE_ROUND_SECONDS)
-            if len(final_round.counted) < len(simulation.nodes):
+            timeout = FAULT_FREE_ROUND_SECONDS + self._sleep_seconds
+            final_round = simulation.wait_for_round(round_number, timeout)
+            if set(simulation.chain.get_acceptors(BOOTSTRAP_HEIGHT)) - final_round.counted.keys():
                 raise ViolationError("fault_free", f"a vote is missing in {final_round.decision}")
         self._traffic.stop_random_requests()
         if simulation.count_marks()[Mark.MESSAGE_REFUSED]:
@@ -71,7 +84,7 @@ class Phases:
     def _run_safety_phase(self) -> None:
         simulation, scenario = self._simulation, self._scenario
         if self._random.random() < 0.8 or scenario.disk_model is DiskModel.FRESH_MAJORITY:
-            simulation.wait_for_catch_up(simulation.nodes, CATCH_UP_TIMEOUT_SECONDS)
+            self._wait_for_start_up()
         injector = FaultInjector(simulation, self._bounds)
         injector.start_faults()
         self._traffic.start_voting(scenario.round_count, scenario.workload)
@@ -108,7 +121,8 @@ class Phases:
             return self._simulation.last_final_round >= round_number
 
         description = f"round {round_number} with the core {self._core}"
-        self._simulation.wait_until(is_final, ROUND_TIMEOUT_SECONDS, description)
+        timeout = ROUND_TIMEOUT_SECONDS + self._sleep_seconds
+        self._simulation.wait_until(is_final, timeout, description)
 
     def _extend_core(self) -> None:
         simulation = self._simulation
@@ -135,6 +149,7 @@ class Phases:
     def _run_recovery_phase(self) -> None:
         simulation = self._simulation
         simulation.hooks.add_note("recovery phase")
+        self._cycle.is_active = False
         for cut in list(simulation.network.cuts):
             simulation.network.remove_cut(cut)
         simulation.start_peers(simulation.nodes)

@@ -98,6 +98,16 @@ class Workload:
     request_interval_seconds: float = 2.0  # mean time between two random requests in the network
 
 
+@dataclass(frozen=True)
+class Sleep:
+    """When the intermittent peers run; see `DailyCycle`."""
+
+    day_seconds: float = 0.0  # with 0, nothing stops or starts them
+    waking_share: float = 1.0  # of a day: the part in which they start, small for one time zone
+    max_stay_seconds: float = 0.0  # after the acknowledgement
+    wipe_probability: float = 0.0  # for each start. No bound applies: they accept nothing.
+
+
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
     seed: int
@@ -118,6 +128,7 @@ class Scenario:
     failure_report_probability: float = 1.0  # that an undeliverable frame is reported to its sender
     agreement_probability: float = 0.0  # that a vote has a probe's usual class, not a random one
     workload: Workload = Workload()
+    sleep: Sleep = Sleep()
     # The safety phase ends at whichever of the two limits comes first.
     round_count: int = 3
     safety_seconds: float = 60.0
@@ -150,6 +161,33 @@ def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
 
 
 def generate_scenario(seed: int) -> Scenario:
+    scenario, random = _generate_always_on_scenario(seed), Random(f"sleep {seed}")
+    if random.random() < 0.3 and len(scenario.genesis.members) > 1 and not scenario.is_maintenance:
+        return _add_sleep(random, scenario)
+    return scenario
+
+
+def _add_sleep(random: Random, scenario: Scenario) -> Scenario:
+    members = scenario.genesis.members
+    always_on_count = min(len(members) - 1, random.choice([1, 3, 3, 4, 5, len(members) // 2]))
+    members = [structs.replace(m, is_intermittent=m.index >= always_on_count) for m in members]
+    sleep = Sleep(
+        day_seconds=random.choice([20, 60]),
+        waking_share=random.choice([0.2, 1, 1]),
+        max_stay_seconds=random.choice([0, 2, 15]),
+        wipe_probability=random.choice([0, 0.05, 0.3]),
+    )
+    if Fault.DIVERGENCE in scenario.fault_weights:  # see `_EXCLUDED_BY_DIVERGENCE`
+        sleep = replace(sleep, wipe_probability=0)
+    settings = structs.replace(
+        scenario.genesis.settings,
+        target_participation_percent=random.choice([60, 60, 80, 100]),
+        target_timeout_seconds=random.choice([0.5, 1]) * sleep.day_seconds,
+    )
+    return replace(scenario, genesis=build_genesis(settings, members), sleep=sleep)
+
+
+def _generate_always_on_scenario(seed: int) -> Scenario:
     random = Random(f"scenario {seed}")
     (size_range,) = random.choices(list(_PEER_COUNT_SHARES), list(_PEER_COUNT_SHARES.values()))
     peer_count = random.randint(*size_range)

@@ -74,7 +74,7 @@ class Tracer:
 
     def _record_answer(self, process: Process, round_number: int, answer: str) -> None:
         event = Event(self._scheduler.now, process.index, answer, self._work_events[process.index])
-        self.answers[process.index, round_number, answer] = event
+        self.answers.setdefault((process.index, round_number, answer), event)
         self._on_event(event._replace(description=f"{answer} in round {round_number}"))
 
 

@@ -55,7 +55,7 @@ class _Socket:
 
 
 class Transport:
-    def __init__(self, network: "Network", index: int, link: Link, accepts_inbound: bool) -> None:
+    def __init__(self, network: "Network", index: int, link: Link, is_dialable: bool) -> None:
         self.link = link
         self.process: Process | None = None
         self.is_silent = False  # if set, it sends and answers no packet until the next start
@@ -64,10 +64,8 @@ class Transport:
         self._network = network
         self._scheduler = network.scheduler
         self.index = index
-        self._accepts_inbound = accepts_inbound
-        self._max_link_count = (
-            LIMITS.link_count if accepts_inbound else LIMITS.outbound_only_link_count
-        )
+        self._is_dialable = is_dialable
+        self._max_link_count = LIMITS.link_count if is_dialable else LIMITS.outbound_only_link_count
         self._sockets: dict[int, _Socket] = {}
         self._is_eviction_scheduled = False
 
@@ -103,7 +101,7 @@ class Transport:
     def send_frame(self, peer: int, frame: Frame) -> None:
         socket = self._sockets.get(peer)
         is_stalled = socket is not None and socket.timeout_count > STALLED_TIMEOUT_COUNT
-        if is_stalled and self._accepts_inbound and self.process and self.process.can_dial(peer):
+        if is_stalled and self._is_dialable and self.process and self.process.can_dial(peer):
             self._redial_peer(self._network.transports[peer])
         if (socket := self.connect_peer(peer)) is None:
             self._scheduler.call_later(0, self._network.report_failure, self.process, peer)
@@ -315,7 +313,7 @@ class Transport:
     def _schedule_retransmission(self, socket: _Socket, count: int, deadline: float) -> None:
         socket.timeout_count = count
         delay = (self._compute_round_trip(socket) + MIN_RETRANSMISSION_SECONDS) * 2**count
-        if count >= STALLED_TIMEOUT_COUNT and not self._accepts_inbound:  # see `PathMonitor`
+        if count >= STALLED_TIMEOUT_COUNT and not self._is_dialable:  # see `PathMonitor`
             delay = LIMITS.path_check_seconds
         delay = min(delay, deadline - self._scheduler.now)
         self._scheduler.call_later(delay, self._retransmit_frames, socket, count + 1, deadline)
@@ -329,7 +327,7 @@ class Transport:
             packet_bytes = min(len(socket.backlog[0].data) + HEADER_BYTES, MAX_PACKET_BYTES)
             self._send_lost_packet(RETRANSMISSION, packet_bytes)
             self._schedule_retransmission(socket, count, deadline)
-        elif count > STALLED_TIMEOUT_COUNT and not self._accepts_inbound:
+        elif count > STALLED_TIMEOUT_COUNT and not self._is_dialable:
             self._replace_silent_connections()
         else:
             self._send_backlog(socket)
@@ -381,10 +379,10 @@ class Transport:
             for peer, socket in self._sockets.items()
             if (other := socket.remote) is not None
             and max(socket.use_time, socket.arrival_time, other.arrival_time) <= idle_time
-            and socket.peer._accepts_inbound
+            and socket.peer._is_dialable
             and not (socket.backlog or other.backlog)
         ]
-        dialable_count = sum(socket.peer._accepts_inbound for socket in self._sockets.values())
+        dialable_count = sum(socket.peer._is_dialable for socket in self._sockets.values())
         excess_count = count_evictable_links(max_count, len(self._sockets), dialable_count)
         for _, peer, socket, other in heapq.nsmallest(excess_count, candidates):
             socket.is_open = False

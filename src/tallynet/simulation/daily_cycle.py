@@ -1,0 +1,53 @@
+"""Starts each intermittent peer once a day, and stops it soon after its vote is acknowledged."""
+
+from tallynet.protocol.interface import VoteState
+from tallynet.simulation.node import Node, Process
+from tallynet.simulation.simulation import Simulation
+
+MAX_VISIT_SECONDS = 30.0  # without an acknowledgement
+_SILENT_STOP_PROBABILITY = 0.3
+
+
+class DailyCycle:
+    def __init__(self, simulation: Simulation) -> None:
+        self.is_active = False
+        self._simulation = simulation
+        self._scheduler = simulation.scheduler
+        self._random = simulation.random
+        self._sleep = simulation.scenario.sleep
+        simulation.hooks.on_answer.append(self._handle_answer)
+
+    def start_cycle(self) -> None:
+        self.is_active = self._sleep.day_seconds > 0
+        self._start_day()
+
+    def _start_day(self) -> None:
+        if self.is_active:
+            self._scheduler.call_later(self._sleep.day_seconds, self._start_day)
+            for node in self._simulation.nodes.values():
+                if node.member.is_intermittent:
+                    share = self._random.random() * self._sleep.waking_share
+                    delay = share * self._sleep.day_seconds
+                    self._scheduler.call_later(delay, self._start_visit, node)
+
+    def _start_visit(self, node: Node) -> None:
+        if self.is_active and node.process is None:
+            if self._random.random() < self._sleep.wipe_probability:
+                self._simulation.hooks.add_note(f"peer {node.index} loses its disk")
+                self._simulation.wipe_peer(node.index)
+            node.start_process()
+        if node.process is not None:
+            self._scheduler.call_later(MAX_VISIT_SECONDS, self._stop_process, node.process)
+
+    def _handle_answer(self, process: Process, round_number: int, answer: str) -> None:
+        is_open = round_number > self._simulation.last_final_round
+        is_acknowledged = answer == VoteState.ACKNOWLEDGED.value
+        if process.node.member.is_intermittent and is_open and is_acknowledged:
+            delay = self._random.random() * self._sleep.max_stay_seconds
+            self._scheduler.call_later(delay, self._stop_process, process)
+
+    def _stop_process(self, process: Process) -> None:
+        if self.is_active and process.is_running:
+            is_silent = self._random.random() < _SILENT_STOP_PROBABILITY
+            self._simulation.network.transports[process.index].is_silent = is_silent
+            process.node.stop_process(is_batch_kept=self._random.random() < 0.3)
