@@ -1,8 +1,8 @@
 """A failure detector that costs nothing while no one waits.
 
 A component *watches* the peers that it is waiting for, by asking about them on every tick. Only
-watched peers are pinged, and only after they have been silent. A suspicion changes who is asked,
-and never a result.
+watched peers are pinged, and only after they have been silent, for longer as the wait goes on.
+A suspicion changes who is asked, and never a result.
 
 A component that has a standby for a peer *probes* it instead. A probed peer is *overdue* after a
 few measured round trips, long before it is suspected. That moves work to the standby, and nothing
@@ -36,6 +36,7 @@ PROBE_BACKOFF_SHARE = 0.25
 
 @dataclass(slots=True)
 class _Watch:
+    start_time: float
     expiry: float
     ping_time: float
     suspicion_time: float = math.inf  # finite while a ping is unanswered
@@ -94,8 +95,11 @@ class FailureDetector:
         """Like `select_peer`, but watch no peer."""
         return next((peer for peer in candidates if peer not in self.suspected), None)
 
-    def watch_peer(self, peer: int) -> bool:
-        """Watch `peer` for the next few ticks. Return whether it is believed to be reachable."""
+    def watch_peer(self, peer: int, wait_start: float = math.inf) -> bool:
+        """Watch `peer` for the next few ticks. Return whether it is believed to be reachable.
+
+        `wait_start` is for a wait that began before the watch.
+        """
         if peer == self._index:
             return True
         now = self._clock.now
@@ -106,7 +110,13 @@ class FailureDetector:
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
         else:
-            watch = self._watches[peer] = _Watch(expiry, now + self._timing.ping_interval_seconds)
+            timing, start_time = self._timing, min(now, wait_start)
+            ping_time = max(
+                now + timing.ping_interval_seconds,
+                self._heard_times.get(peer, -math.inf)
+                + timing.compute_ping_interval(now - start_time),
+            )
+            watch = self._watches[peer] = _Watch(start_time, expiry, ping_time)
             self._clock.schedule_tick()
             if is_suspected:
                 self._ping_watched_peer(peer, watch)
@@ -224,7 +234,8 @@ class FailureDetector:
     def record_message(self, sender: int) -> None:
         now = self._heard_times[sender] = self._clock.now
         if (watch := self._watches.get(sender)) is not None:
-            watch.ping_time = max(now, watch.resume_time) + self._timing.ping_interval_seconds
+            interval = self._timing.compute_ping_interval(now - watch.start_time)
+            watch.ping_time = max(now, watch.resume_time) + interval
             watch.suspicion_time = watch.first_ping_time = math.inf
             watch.ping_count = 0
             self._overdue.discard(sender)

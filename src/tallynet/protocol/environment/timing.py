@@ -3,6 +3,9 @@
 import itertools
 from dataclasses import dataclass
 
+# Noticing a failure may take this share of the time that a wait has already lasted.
+PING_BACKOFF_SHARE = 1 / 30
+
 # Every ordering that progress depends on.
 _ASCENDING_SEQUENCES = (
     # A watch is renewed on each tick, and a peer is pinged before it can be suspected.
@@ -77,6 +80,11 @@ class Timing:
             for lower, higher in itertools.pairwise(f"{name}_seconds" for name in names):
                 if (value := getattr(self, lower)) > (limit := getattr(self, higher)):
                     raise ValueError(f"{lower} is {value}; expected at most {higher}, {limit}")
+
+    def compute_ping_interval(self, wait_seconds: float) -> float:
+        """The interval grows with a wait, so a round that is open for hours is quiet."""
+        interval = min(PING_BACKOFF_SHARE * wait_seconds, self.reminder_interval_seconds)
+        return max(self.ping_interval_seconds, interval)
 
     @property
     def watch_lease_seconds(self) -> float:

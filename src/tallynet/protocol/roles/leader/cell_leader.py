@@ -99,6 +99,7 @@ class CellLeader:
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
         self._announced_progress: CellView | None = None
+        self._announce_time = -math.inf  # the earliest for the next announcement
         self._report_time = self._clock.now  # of the last change
         self._last_report: CellReport | None = None
         self._report_recipient: int | None = None
@@ -208,7 +209,8 @@ class CellLeader:
 
     def _lead_voting(self) -> None:
         admissions, is_closed = self._get_committed()
-        self._presence.watch_voters(self._find_unannounced_voters(admissions), self._is_stalled)
+        missing = self._find_unannounced_voters(admissions)
+        self._presence.watch_voters(missing, self._is_stalled, self._voting_time)
         self._announce_progress()
         if is_closed:
             return
@@ -263,7 +265,11 @@ class CellLeader:
     def _announce_progress(self) -> None:
         """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
         report = self._last_progress
-        if self._is_leading and self._is_stalled and report and report != self._announced_progress:
+        now, timing = self._clock.now, self._timing
+        is_due = self._is_leading and self._is_stalled and now >= self._announce_time
+        if is_due and report and report != self._announced_progress:
+            delay = timing.compute_ping_interval(now - self._voting_time)
+            self._announce_time = now + delay - timing.ping_interval_seconds
             self._announced_progress = report
             for voter in self._cell.voters - self._detector.suspected:
                 self._outbox.send_message(voter, report)

@@ -34,7 +34,7 @@ class PredecessorWatch:
         detector, now = self._detector, self._clock.now
         self._clock.schedule_tick()
         self._start_time = min(self._start_time, now)
-        limit = now - self._timing.stall_timeout_seconds
+        limit = now - self._timing.compute_ping_interval(now - self._start_time)
         if limit < self._start_time or any(
             detector.was_heard_since(peer, limit) for peer in self._predecessors
         ):

@@ -48,7 +48,7 @@ class VoterPresence:
         if sender in self._connected_leaders:
             self._set_connected_leaders(absent)
 
-    def watch_voters(self, missing: PeerSet, is_stalled: bool) -> None:
+    def watch_voters(self, missing: PeerSet, is_stalled: bool, voting_time: float) -> None:
         """Ping the voters without a vote only when the round may be waiting for them."""
         cell, detector = self._cell, self._detector
         self._update_dial_deadline()
@@ -60,7 +60,7 @@ class VoterPresence:
         if is_stalled or 100 * len(missing) <= spare_percent * len(cell.voters):
             watched |= missing - detector.suspected
         for voter in watched:
-            detector.watch_peer(voter)
+            detector.watch_peer(voter, voting_time)
 
     def share_view(self, admitted: PeerSet) -> None:
         cell, epoch, detector = self._cell, self._epoch, self._detector
