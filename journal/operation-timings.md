@@ -16,7 +16,7 @@ sixteenth round also came as its stored keyframe of 60 KB, although the requeste
 
 | phone that missed 1,000 rounds, one run each | `f8d2ba2` | before | with pages |
 | --- | --- | --- | --- |
-| from its start until it is ready | 5.4 s, without bytecode | 4.5 s | 4.4 s |
+| from its start until it is ready | 5.4 s | 4.5 s | 4.4 s |
 | one old round | 1.8 s | 1.5 s | 1.5 s |
 | then 100 rounds, newest first | 87 s | 85 s | 85 s |
 | then all rounds, oldest first; 900 are missing | 201 s | 218 s | 63 s |
@@ -24,6 +24,9 @@ sixteenth round also came as its stored keyframe of 60 KB, although the requeste
 A reply now has up to 16 consecutive rounds, all as deltas, within 64 KB for a client and within a repair transfer's 16 KB in the
 background. The two parts were not measured apart. The link's floor is about 32 s; the rest is a round trip and the decoding for each
 page, which nothing overlaps.
+
+At first every read fetched a page, so a phone that wanted one round paid for 16; the test of on-demand fetching caught that. A peer now
+reads ahead only after its client has read the previous round. That adds one request to the figure above.
 
 **Reading newest first is still slow**, because each round lacks its base, and comes as a keyframe. No command or learner reads in that order.
 
@@ -44,8 +47,9 @@ Now every command does, but for `learn` and `demo`. Importing `tallynet round`, 
 | one BLAS thread | 285 | 280 |
 | both | 245 | 244 |
 
-A wrong result: the restart seemed to take half the time of `f8d2ba2`'s, 0.55 against 1.2 s. That build had no bytecode, because the
-environment forbade writing it. Compile both builds before comparing them.
+Compile the bytecode of both builds before comparing them. The first runs of `f8d2ba2`, such as the column above, had none, which added
+about 0.07 s to each command and 0.1 s to a restart. With it, that release needs 1.1 s to be ready, and this one 0.55 s; the cause
+of the difference was not traced.
 
 ## Left as it is
 

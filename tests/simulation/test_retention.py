@@ -169,7 +169,7 @@ def test_reading_many_tallies_keeps_few_in_memory():
     assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt
 
 
-@pytest.mark.parametrize(("page_bytes", "request_count"), [(64_000, 3), (1, 39)])
+@pytest.mark.parametrize(("page_bytes", "request_count"), [(64_000, 4), (1, 39)])
 def test_missed_labels_arrive_in_pages(monkeypatch, page_bytes, request_count):
     monkeypatch.setattr("tallynet.protocol.chain.labels.MAX_PAGE_BYTES", page_bytes)
     members = [build_member(0), build_member(1), build_member(2, accepts_inbound=False)]

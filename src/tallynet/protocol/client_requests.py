@@ -12,7 +12,7 @@ from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.labels import MAX_PAGE_BYTES, LabelStore
+from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.round_records import (
     build_current_record,
     build_final_record,
@@ -126,7 +126,7 @@ class ClientRequests:
         """Return the labels of a final round, or None while they are being fetched."""
         assert 1 <= round_number <= self._history.last_final_round
         self._clock.advance_time(now)
-        return self._labels.fetch_labels(round_number, MAX_PAGE_BYTES)
+        return self._labels.serve_labels(round_number)
 
     def is_retained(self, round_number: int) -> bool:
         return round_number >= self._history.first_retained_round

@@ -26,8 +26,7 @@ from tallynet.tally.vector import DecodeError, compute_vector_digest
 # Other rounds are stored as deltas, so reading a round decodes at most this many rows.
 KEYFRAME_INTERVAL = 16
 CACHED_ROUND_COUNT = 3
-# A client that reads a missed round mostly reads the next ones too. A page of this size takes
-# half a second, or three round trips, on a low-bandwidth link.
+# A page of this size takes half a second, or three round trips, on a low-bandwidth link.
 MAX_PAGE_BYTES = 64_000
 
 
@@ -47,6 +46,7 @@ class LabelStore:
         self._corrupt_rounds: set[int] = set()
         self._fetches = Fetches()
         self._is_truncated = False
+        self._served_round: int | None = None  # the last one that this peer's client has read
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
         # Return the codec of a round whose previous round has its labels here.
         self.get_codec = lru_cache(maxsize=2)(self._build_codec)
@@ -80,6 +80,13 @@ class LabelStore:
             self._fetches.demand_value(
                 missing_round, lambda: self._create_fetch(missing_round, page_bytes)
             )
+        return labels
+
+    def serve_labels(self, round_number: int) -> Labels | None:
+        """`fetch_labels` for the client. It reads ahead only if the client reads in sequence."""
+        page_bytes = MAX_PAGE_BYTES if self._served_round == round_number - 1 else 0
+        if (labels := self.fetch_labels(round_number, page_bytes)) is not None:
+            self._served_round = round_number
         return labels
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
