@@ -66,6 +66,22 @@ def test_optional_columns_may_be_absent_and_order_is_free(read_text):
     assert read_text("api_port,host,port\n2,::1,1") == [RosterEntry("::1", 1, 2)]
 
 
+def test_intermittent_column_is_read_and_its_misspelling_is_refused(read_text):
+    text = "host,port,api_port,Intermittent\na.example,1,2,\nb.example,1,2,TRUE"
+    assert [entry.intermittent for entry in read_text(text)] == [False, True]
+    with pytest.raises(OperatorError, match="name it 'intermittent'"):
+        read_text(text.replace("Intermittent", "intermitent"))
+
+
+def test_roster_needs_an_always_on_peer_that_accepts_connections():
+    entries = [
+        RosterEntry("a.example", 1, 2, intermittent=True),
+        RosterEntry("b.example", 1, 2, outbound_only=True),
+    ]
+    with pytest.raises(RosterError, match="at least one that is always on"):
+        validate_reachability(entries)
+
+
 def test_hosts_may_use_equal_ports(read_text):
     assert len(read_text("host,port,api_port\na.example,1,2\nb.example,1,2")) == 2
 

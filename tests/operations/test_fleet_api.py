@@ -74,7 +74,7 @@ def test_member_list_finds_the_peers_that_have_stopped_voting(cluster):
         options = ("--absent-rounds", round_count, "--format", "indices")
         assert run_command(*arguments, *options) == expected
     lines = run_command(*arguments).splitlines()
-    assert lines[4].split() == ["3", "1", "1", "outbound-only", "ja"]
+    assert lines[4].split() == ["3", "1", "1", "outbound-only", "always", "ja"]
     assert lines[-1] == "5 of 5 registered peers, after round 2."
 
 

@@ -26,10 +26,13 @@ from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.registry import compute_share
 from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()
 MAX_LISTED_NAME_COUNT = 20
+# With fewer, one failure and one restart can stop the network. See docs/guarantees.md.
+MIN_ADVISED_ACCEPTOR_COUNT = 5
 
 
 @click.group()
@@ -131,6 +134,7 @@ def initialize_cluster(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"
         f"{directory / OPERATOR_KEY_NAME} signs joins and removals; copy it to no peer."
     )
+    _describe_acceptors(entries, settings)
     if len(entries) < settings.minimum_label_votes:
         click.echo(
             f"Warning: a label needs {settings.minimum_label_votes} votes, and the network has "
@@ -192,7 +196,7 @@ def print_status(selection: Cluster, as_json: bool) -> None:
         elif peer.state == "ready" and peer.status and peer.status.first_missing_round:
             round_number = peer.status.first_missing_round
             click.echo(f"Peer {peer.index}: still copying round {round_number}; replace no disk.")
-    state_counts = Counter(peer.state for peer in status.peers)
+    state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
     click.echo(status.explanation)
 
@@ -230,7 +234,31 @@ def _read_entries(roster_path: Path) -> list[roster.RosterEntry]:
     return entries
 
 
+def _describe_acceptors(entries: list[roster.RosterEntry], settings: Settings) -> None:
+    always_on = [entry for entry in entries if not entry.intermittent]
+    if (count := len(always_on)) == len(entries):
+        return
+    holder_count = sum(not entry.outbound_only for entry in always_on)
+    click.echo(
+        f"Intermittent: {len(entries) - count}. Always on: {count}, of which "
+        f"{compute_share(count, settings.quorum_percent)} must run for a decision, and "
+        f"{holder_count} can hold votes. A round needs "
+        f"{format_count(compute_share(len(entries), settings.quorum_percent), 'vote')}."
+    )
+    if holder_count < MIN_ADVISED_ACCEPTOR_COUNT:
+        click.echo(
+            f"Warning: with under {MIN_ADVISED_ACCEPTOR_COUNT} always-on peers that accept "
+            "connections, one or two failures can stop the network, and one or two lost disks "
+            "can lose old tallies.",
+            err=True,
+        )
+
+
+def _describe_state(peer: PeerReport) -> str:
+    return "asleep" if peer.intermittent and peer.state == "stopped" else peer.state
+
+
 def _list_columns(peer: PeerReport) -> tuple[object, ...]:
     status = peer.status
     reported = (status.last_final_round, status.cell, status.proposer) if status else (None,) * 3
-    return (peer.index, peer.host, peer.state, peer.pid, *reported)
+    return (peer.index, peer.host, _describe_state(peer), peer.pid, *reported)

@@ -43,6 +43,11 @@ def membership() -> None:
 @click.option("--downlink-kbps", default=0, help="Link rate hint; 0 if unknown.")
 @click.option("--cohort", default="", help="Group of similar devices, such as a language.")
 @click.option("--outbound-only", is_flag=True, help="The device accepts no inbound connections.")
+@click.option(
+    "--intermittent",
+    is_flag=True,
+    help="The device is often off. It votes, but the network does not need it to be online.",
+)
 def request_certificate(peer_directory: Path, host: str, cohort: str, **fields: Any) -> None:
     """On a device: create a key and a join request in the new PEER_DIRECTORY."""
     entry = roster.RosterEntry(
@@ -165,10 +170,13 @@ def _has_removal_answer(status: PeerStatus) -> bool:
 
 def _format_members(members: list[MemberEntry]) -> str:
     """Pad the columns here, since `rich` is too slow for 40,000 rows."""
-    rows: list[tuple[str, ...]] = [("peer", "first round", "last vote", "address", "cohort")]
+    rows: list[tuple[str, ...]] = [
+        ("peer", "first round", "last vote", "address", "online", "cohort")
+    ]
     for member in members:
         address = "outbound-only" if member.outbound_only else f"{member.host}:{member.port}"
         numbers = (member.index, member.first_round, member.last_round or "never")
-        rows.append((*map(str, numbers), address, member.cohort))
+        online = "intermittent" if member.intermittent else "always"
+        rows.append((*map(str, numbers), address, online, member.cohort))
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)

@@ -33,6 +33,7 @@ def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
         downlink_kbps=entry.downlink_kbps,
         cohort=entry.cohort,
         accepts_inbound=not entry.outbound_only,
+        is_intermittent=entry.intermittent,
     )
 
 

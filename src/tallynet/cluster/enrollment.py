@@ -46,7 +46,7 @@ class Certificates(Struct, frozen=True, dict=True):
     # The bytes of `genesis.msgpack`. Format 1 has their content as a JSON object.
     stored_genesis: bytes | dict[str, Any] = field(name="genesis")
     members: list[Member]
-    contacts: list[Member]  # every certificate that accepts connections and is not revoked
+    contacts: list[Member]  # every certificate that can be dialled and is not revoked
     key_orders: KeyOrders = ()  # they name the keys that have signed those
 
     def __post_init__(self) -> None:

@@ -46,8 +46,8 @@ def start_cluster(
 ) -> list[int]:
     """Start the peers, which outlive this process. On any exception, stop them again.
 
-    A peer becomes ready only once a quorum of the network runs. With `wait_until_ready` false, the
-    call returns once the HTTP API of every peer answers.
+    A peer becomes ready only once a quorum of the acceptors runs. With `wait_until_ready` false,
+    the call returns once the HTTP API of every peer answers.
 
     A peer that the network has removed never becomes ready. Such peers are stopped again, and their
     indices are the result.
@@ -135,7 +135,7 @@ def _wait_for_peers(
             raise OperatorError(
                 f"after {timeout_seconds:g} s, {progress.listening_count} of {count} peers answer "
                 f"and {progress.ready_count} are ready, so they were stopped again. A peer is "
-                "ready only once a quorum of the network runs; to start a part of it, use "
+                "ready only once a quorum of the always-on peers runs; to start fewer, use "
                 f"--no-wait. The logs are in {cluster.directory / LOGS_NAME}"
             )
         time.sleep(max(MINIMUM_POLL_INTERVAL_SECONDS, len(awaited_peers) / POLLS_PER_SECOND))

@@ -48,7 +48,7 @@ class Ledger(Struct):
         return max(indices.start, self.next_index, last_index + 1)
 
     def list_contacts(self) -> list[Member]:
-        return [m for m in self.joins if m.accepts_inbound and m.index not in self.removed_indices]
+        return [m for m in self.joins if m.is_dialable and m.index not in self.removed_indices]
 
     def build_keyring(self, first_keyring: Keyring) -> Keyring:
         """Return the keys that the network has once every order is submitted."""

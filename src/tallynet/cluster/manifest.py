@@ -25,6 +25,7 @@ class PeerEntry(Struct, frozen=True):
     api_url: str
     api_token: str
     host: str
+    intermittent: bool = False
 
     def create_client(self, response_timeout: float = 60.0) -> Client:
         return Client(self.api_url, self.api_token, response_timeout)
@@ -67,8 +68,10 @@ class Cluster:
 
 
 def build_peer_entry(config: PeerConfig, directory: str) -> PeerEntry:
-    api_url = format_api_url(config.api_port)
-    return PeerEntry(config.member.index, directory, api_url, config.api_token, config.member.host)
+    api_url, member = format_api_url(config.api_port), config.member
+    return PeerEntry(
+        member.index, directory, api_url, config.api_token, member.host, member.is_intermittent
+    )
 
 
 def load_cluster(directory: Path) -> Cluster:

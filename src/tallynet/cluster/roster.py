@@ -42,6 +42,7 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
     downlink_kbps: int = 0
     cohort: str = ""
     outbound_only: bool = False
+    intermittent: bool = False  # it counts in the quorum of votes, but need not be online
 
     def __post_init__(self) -> None:
         structs.force_setattr(self, "cohort", normalize_cohort(self.cohort))
@@ -110,9 +111,14 @@ def build_loopback_roster(
 
 def validate_reachability(entries: Sequence[RosterEntry]) -> None:
     """Refuse IP addresses that can never connect. Each peer checks its own name when it starts."""
-    hosts = [entry.host for entry in entries if not entry.outbound_only]
-    if not hosts:
+    if all(entry.outbound_only for entry in entries):
         raise RosterError("the roster has no peer that accepts inbound connections")
+    hosts = [entry.host for entry in entries if not (entry.outbound_only or entry.intermittent)]
+    if not hosts:
+        raise RosterError(
+            "every peer that accepts inbound connections is intermittent; expected at least one "
+            "that is always on, to hold the votes"
+        )
     addresses = list(filter(None, map(parse_address, hosts)))
     if len(examples := {address.version: address for address in addresses}) > 1:
         raise RosterError(

@@ -115,6 +115,7 @@ def _parse_entry(columns: list[str], cells: list[str]) -> RosterEntry:
         downlink_kbps=_parse_number(values, "downlink_kbps", is_hint=True),
         cohort=values["cohort"],
         outbound_only=_parse_boolean(values, "outbound_only"),
+        intermittent=_parse_boolean(values, "intermittent"),
     )
 
 

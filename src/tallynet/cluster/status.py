@@ -29,6 +29,7 @@ class PeerReport(Struct, frozen=True):
     pid: int | None
     status: PeerStatus | None
     error: str | None
+    intermittent: bool
 
 
 class RoundStatus(Struct, frozen=True):
@@ -108,13 +109,15 @@ def _find_removed_indices(results: Mapping[PeerEntry, PeerStatus | ClientError])
 def _build_peer_report(
     peer: PeerEntry, pid: int | None, result: PeerStatus | ClientError, is_removed: bool
 ) -> PeerReport:
+    state: PeerState
     if isinstance(result, PeerStatus):
-        state: PeerState = "removed" if is_removed else result.state
+        state, status = "removed" if is_removed else result.state, result
         error = result.progress.reason if result.cause == "diverged" else result.storage_error
-        return PeerReport(peer.index, peer.host, state, pid, result, error)
-    if pid is None:
-        return PeerReport(peer.index, peer.host, "stopped", None, None, None)
-    return PeerReport(peer.index, peer.host, "unresponsive", pid, None, str(result))
+    elif pid is None:
+        state, status, error = "stopped", None, None
+    else:
+        state, status, error = "unresponsive", None, str(result)
+    return PeerReport(peer.index, peer.host, state, pid, status, error, peer.intermittent)
 
 
 def _explain_silence(peer_count: int) -> str:

@@ -56,6 +56,7 @@ class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):
     port: int
     cohort: str
     outbound_only: bool
+    intermittent: bool
     first_round: int  # the first in which it could vote
     last_round: int | None  # the last final round that counts its vote
 

@@ -53,6 +53,7 @@ class FleetRoutes:
                     port=member.port,
                     cohort=member.cohort,
                     outbound_only=not member.accepts_inbound,
+                    intermittent=member.is_intermittent,
                     first_round=self._first_rounds.get(index, 1),
                     last_round=last_rounds.get(index),
                 )

@@ -1,0 +1,71 @@
+"""The commands on a fleet whose phones are never online together."""
+
+import json
+
+import pytest
+
+from tallynet.cluster.enrollment import Certificates
+from tallynet.cluster.manifest import load_cluster
+from tallynet.runtime.documents import read_document
+from tests.cluster.support import (
+    CLASS_COUNT,
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    create_clients,
+    run_command,
+    submit_votes,
+)
+
+
+def create_network(directory, ports, always_on_count, peer_count):
+    rows = [
+        f"127.0.0.1,{ports[index]},{ports[-1 - index]},{int(index >= always_on_count)}"
+        for index in range(peer_count)
+    ]
+    (path := directory / "roster.csv").write_text(
+        "\n".join(["host,port,api_port,intermittent", *rows])
+    )
+    sizes = ("--probes", PROBE_COUNT, "--classes", CLASS_COUNT)
+    return run_command("cluster", "init", directory / "network", "--roster", path, *sizes)
+
+
+@pytest.mark.parametrize(("always_on_count", "decision_quorum"), [(4, 3), (5, 3)])
+def test_init_describes_the_always_on_peers(tmp_path, free_ports, always_on_count, decision_quorum):
+    output = create_network(tmp_path, free_ports, always_on_count, 10)
+    assert f"Always on: {always_on_count}, of which {decision_quorum} must run" in output
+    assert "A round needs 6 votes" in output
+    assert ("Warning" in output) is (always_on_count < 5)
+
+
+def test_certificate_of_an_intermittent_device_is_marked_and_is_no_contact(tmp_path, free_ports):
+    create_network(tmp_path, free_ports, 1, 1)
+    device, path = tmp_path / "device", tmp_path / "certificates.json"
+    run_command("membership", "request", device, "--host", "127.0.0.1", "--intermittent")
+    run_command(
+        "membership", "sign", tmp_path / "network", device / "request.json", "--output", path
+    )
+    run_command("membership", "install", device, path)
+
+    assert read_document(path, Certificates).contacts == []
+    assert load_cluster(device).peers[0].intermittent
+
+
+def test_round_becomes_final_with_one_phone_awake_at_a_time(tmp_path, free_ports):
+    create_network(tmp_path, free_ports, 1, 5)
+    cluster = load_cluster(directory := tmp_path / "network")
+    try:
+        run_command("cluster", "start", directory, "--peer", 0)
+        submit_votes(create_clients(cluster.select_peers([0])), 1)
+        for index in (1, 2):
+            run_command("cluster", "start", directory, "--peer", index)
+            submit_votes(create_clients(cluster.select_peers([index])), 1)
+            run_command("cluster", "stop", directory, "--peer", index)
+        client = cluster.peers[0].create_client()
+
+        assert client.get_record(1, HANG_TIMEOUT_SECONDS).participants == [0, 1, 2]
+        assert [m.intermittent for m in client.get_members().members] == [False] + 4 * [True]
+        assert "Peers: 4 asleep, 1 ready." in run_command("cluster", "status", directory)
+        peers = json.loads(run_command("cluster", "status", directory, "--json"))["peers"]
+        assert (peers[1]["state"], peers[1]["intermittent"]) == ("stopped", True)
+    finally:
+        run_command("cluster", "stop", directory)
