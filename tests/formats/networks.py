@@ -21,7 +21,7 @@ from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 ARCHIVE_NAME = "networks.tar.xz"
 ANSWERS_NAME = "answers.json"
 # The genesis contains the peers' ports, so they are fixed. API ports follow at an offset.
-FIRST_PORTS = {"cells": 20_100, "text": 20_200}
+FIRST_PORTS = {"cells": 20_100, "text": 20_200, "sleep": 20_300}
 API_PORT_OFFSET = 50
 PROBE_COUNT = 120
 CLASS_COUNT = 40
@@ -111,3 +111,10 @@ class Network:
 
         with ThreadPoolExecutor(len(indices)) as executor:
             return list(executor.map(submit_vote, indices))
+
+    def visit_peer(self, round_number, index):
+        """Start a phone, submit its vote, stop it, and return the acknowledgement."""
+        self.start_peers([index])
+        (acknowledgement,) = self.submit_votes(round_number, [index])
+        run_command("cluster", "stop", self.get_peer_directory(index))
+        return acknowledgement

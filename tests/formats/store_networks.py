@@ -1,11 +1,12 @@
-"""Run two networks with the installed release, and store their files with their answers.
+"""Run three networks with the installed release, and store their files with their answers.
 
     python -m tests.formats.store_networks tests/formats/version_N
 
 `cells` has several cells, cohorts, slow and outbound-only peers, expired and retained rounds, an
 abort, a join, a removal, and an open round with acknowledged votes. `text` has learners of each
-model, and a proposal that is accepted but that no disk records as decided. The peers are killed, so
-their databases have a WAL. The keys protect nothing.
+model, and a proposal that is accepted but that no disk records as decided. `sleep`, since format 3,
+has intermittent peers, of which one has joined, and an open round that waits for its target
+participation. The peers are killed, so their databases have a WAL. The keys protect nothing.
 """
 
 import contextlib
@@ -28,7 +29,9 @@ from tests.formats.networks import (
     ANSWERS_NAME,
     API_PORT_OFFSET,
     ARCHIVE_NAME,
+    CLASS_COUNT,
     FIRST_PORTS,
+    PROBE_COUNT,
     Network,
     lock_ports,
 )
@@ -38,6 +41,7 @@ OUTBOUND_ONLY_INDICES = (3, 9, 15, 21)
 UPLINKS_KBPS = (20_000, 256, 4_000, 600, 0, 500, 4_000)
 COHORTS = ("es", "es", "ja", "de", "")
 REMOVED_INDEX = 6
+TARGET_OPTIONS = "--target-participation-percent=80 --target-timeout=604800"
 TASK_OPTIONS = {
     "plain": [],
     "bridge": ["--probes=16", "--rotation-percent=50", "--bridge-period=1"],
@@ -45,11 +49,14 @@ TASK_OPTIONS = {
 
 
 def store_networks(output_directory):
-    with tempfile.TemporaryDirectory() as name, lock_ports("cells"), lock_ports("text"):
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        for network_name in FIRST_PORTS:
+            stack.enter_context(lock_ports(network_name))
         directory = Path(name, "stored")
         (directory / "learners").mkdir(parents=True)
         try:
             answers = {"cells": run_cell_network(directory), "text": run_text_networks(directory)}
+            answers["sleep"] = run_sleeping_network(directory)
         finally:
             kill_peers()
         output_directory.mkdir(exist_ok=True)
@@ -181,6 +188,46 @@ def run_text_networks(directory):
         "responses": responses,
         "acknowledgements": acknowledgements,
         "predictions": predictions,
+    }
+
+
+def run_sleeping_network(directory):
+    """Peers 0 to 2 are always on. At most one of the phones 3 to 9 runs at a time."""
+    network, port, servers = Network(directory / "sleep"), FIRST_PORTS["sleep"], [0, 1, 2]
+    rows = [
+        f"127.0.0.1,{port + i},{port + i + API_PORT_OFFSET},{int(i in (2, 4, 6))},{int(i > 2)}"
+        for i in range(9)
+    ]
+    roster_path = directory.parent / "roster.csv"
+    roster_path.write_text("\n".join(["host,port,api_port,outbound_only,intermittent", *rows]))
+    sizes = f"--probes={PROBE_COUNT} --classes={CLASS_COUNT}"
+    create_network(network, f"--roster={roster_path} {sizes} {TARGET_OPTIONS}")
+    network.start_peers(servers)
+    joined_directory, certificates_path = (
+        network.directory / "joined/9",
+        directory.parent / "9.json",
+    )
+    options = ("--outbound-only", "--intermittent", f"--api-port={port + 9 + API_PORT_OFFSET}")
+    run_command("membership", "request", joined_directory, *options)
+    request_path = joined_directory / "request.json"
+    run_command(
+        "membership", "sign", network.directory, request_path, "--output", certificates_path
+    )
+    run_command("membership", "install", joined_directory, certificates_path)
+    network.start_peers([9])
+    run_command("cluster", "stop", joined_directory)
+
+    acknowledgements = []
+    for round_number, phones in ((1, [3, 4, 5, 6, 9]), (2, [5, 6, 7, 8, 3]), (3, [4, 7, 9])):
+        acknowledgements += network.submit_votes(round_number, servers)
+        acknowledgements += [network.visit_peer(round_number, index) for index in phones]
+    responses = collect_responses(network, 2)
+    kill_peers()
+    return {
+        "last_final_round": 2,
+        "peers": servers,
+        "responses": responses,
+        "acknowledgements": acknowledgements,
     }
 
 

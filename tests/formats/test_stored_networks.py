@@ -93,6 +93,20 @@ def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):
             assert rounds == [f"round {last_round}"]
 
 
+@pytest.mark.parametrize("answers", VERSION_DIRECTORIES[2:], ids=lambda p: p.name, indirect=True)
+def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
+    answers = answers["sleep"]
+    with run_network(tmp_path / "sleep", answers["peers"]) as network:
+        check_responses(network, answers)
+        members = network.create_client(0).get_members().members
+        assert [member.intermittent for member in members] == 3 * [False] + 7 * [True]
+        for index in (9, 3, 8):  # 9 has voted already; the quorum is 6, and the target 8
+            network.visit_peer(3, index)
+
+        record = network.request_answer(0, "/v1/rounds/3")
+        assert (record["attempt"], record["participants"]) == (1, [0, 1, 2, 3, 4, 7, 8, 9])
+
+
 def test_text_checkpoints_predict_the_same_words(answers, tmp_path):
     for task_name, predictions in answers["text"]["predictions"].items():
         for index in (0, 1, 2):
