@@ -37,10 +37,11 @@ def test_init_describes_the_always_on_peers(tmp_path, free_ports, always_on_coun
     assert ("Warning" in output) is (always_on_count < 5)
 
 
-def test_certificate_of_an_intermittent_device_is_marked_and_is_no_contact(tmp_path, free_ports):
+@pytest.mark.parametrize("options", [(), ("--host", "127.0.0.1")])
+def test_certificate_of_an_intermittent_device_is_no_contact(tmp_path, free_ports, options):
     create_network(tmp_path, free_ports, 1, 1)
     device, path = tmp_path / "device", tmp_path / "certificates.json"
-    run_command("membership", "request", device, "--host", "127.0.0.1", "--intermittent")
+    run_command("membership", "request", device, *options, "--intermittent")
     run_command(
         "membership", "sign", tmp_path / "network", device / "request.json", "--output", path
     )

@@ -76,5 +76,5 @@ def test_phone_fetches_deleted_and_missed_labels_only_on_demand(tmp_path, free_p
 def test_peer_that_accepts_connections_keeps_all_labels(create_stopped_cluster):
     cluster = create_stopped_cluster(1)
     limit_labels(directory := cluster.get_peer_directory(cluster.peers[0]), 2)
-    with pytest.raises(OperatorError, match="only for an outbound-only peer"):
+    with pytest.raises(OperatorError, match="only for an outbound-only or intermittent"):
         load_peer_config(directory)

@@ -238,7 +238,7 @@ def _describe_acceptors(entries: list[roster.RosterEntry], settings: Settings) -
     always_on = [entry for entry in entries if not entry.intermittent]
     if (count := len(always_on)) == len(entries):
         return
-    holder_count = sum(not entry.outbound_only for entry in always_on)
+    holder_count = sum(entry.is_dialable for entry in always_on)
     click.echo(
         f"Intermittent: {len(entries) - count}. Always on: {count}, of which "
         f"{compute_share(count, settings.quorum_percent)} must run for a decision, and "

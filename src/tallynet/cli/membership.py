@@ -35,7 +35,7 @@ def membership() -> None:
 @click.option(
     "--host",
     default=roster.ANY_HOST,
-    help="Name or IP address at which others reach this device; not needed with --outbound-only.",
+    help="Where others reach this device; not needed with --outbound-only or --intermittent.",
 )
 @click.option("--port", type=PORT, default=roster.DEFAULT_FIRST_PORT, help="Port for other peers.")
 @click.option("--api-port", type=PORT, default=roster.DEFAULT_FIRST_API_PORT, help="HTTP API port.")

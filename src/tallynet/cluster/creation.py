@@ -14,7 +14,7 @@ from tallynet.cluster.manifest import (
     load_cluster,
     write_manifest,
 )
-from tallynet.cluster.roster import RosterEntry, validate_reachability
+from tallynet.cluster.roster import UNSPECIFIED_HOSTS, RosterEntry, validate_reachability
 from tallynet.cluster.space import GenesisWriter, require_space
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.records.key_order import KeyOrders
@@ -32,7 +32,7 @@ def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
         uplink_kbps=entry.uplink_kbps,
         downlink_kbps=entry.downlink_kbps,
         cohort=entry.cohort,
-        accepts_inbound=not entry.outbound_only,
+        accepts_inbound=not (entry.outbound_only or entry.host in UNSPECIFIED_HOSTS),
         is_intermittent=entry.intermittent,
     )
 

@@ -30,7 +30,7 @@ def check_machine(cluster: Cluster) -> None:
     addresses: dict[str, list[str]] = {}  # by host
     for config in map(load_peer_config, directories):
         member = config.member
-        if member.accepts_inbound:
+        if member.is_dialable:
             if member.host not in addresses:
                 addresses[member.host] = find_own_addresses(member, members)
             for address in addresses[member.host]:

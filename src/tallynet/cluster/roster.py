@@ -48,12 +48,12 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
         structs.force_setattr(self, "cohort", normalize_cohort(self.cohort))
         if self.host != normalize_host(self.host):
             raise RosterError(f"host is {self.host!r}; expected {normalize_host(self.host)!r}")
-        if self.host in UNSPECIFIED_HOSTS and not self.outbound_only:
+        if self.host in UNSPECIFIED_HOSTS and self.is_dialable:
             raise RosterError(
                 f"host is {self.host}; expected an address that other peers can connect to, "
-                "unless the peer is outbound-only"
+                "unless the peer is outbound-only or intermittent"
             )
-        if self.host == LOOPBACK_HOST and self.port == self.api_port and not self.outbound_only:
+        if self.host == LOOPBACK_HOST and self.port == self.api_port and self.is_dialable:
             raise RosterError(f"port and api_port on host {self.host} are both {self.port}")
         limits = {
             "port": (1, MAX_PORT),
@@ -67,6 +67,10 @@ class RosterEntry(Struct, frozen=True, forbid_unknown_fields=True):
                 f"cohort is {self.cohort!r}; expected at most {MAX_COHORT_LENGTH} characters "
                 "and no control characters"
             )
+
+    @property
+    def is_dialable(self) -> bool:
+        return not (self.outbound_only or self.intermittent)
 
 
 def normalize_host(host: str) -> str:
@@ -113,7 +117,7 @@ def validate_reachability(entries: Sequence[RosterEntry]) -> None:
     """Refuse IP addresses that can never connect. Each peer checks its own name when it starts."""
     if all(entry.outbound_only for entry in entries):
         raise RosterError("the roster has no peer that accepts inbound connections")
-    hosts = [entry.host for entry in entries if not (entry.outbound_only or entry.intermittent)]
+    hosts = [entry.host for entry in entries if entry.is_dialable]
     if not hosts:
         raise RosterError(
             "every peer that accepts inbound connections is intermittent; expected at least one "

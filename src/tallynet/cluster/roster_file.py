@@ -159,7 +159,7 @@ def _validate_unique_addresses(entries: Mapping[int, RosterEntry]) -> None:
         machine = LOOPBACK_HOST if is_loopback else entry.host
         host = LOOPBACK_HOST if entry.host == "localhost" else entry.host
         listeners = [("api_port", LOOPBACK_HOST, entry.api_port)]
-        if not entry.outbound_only:
+        if entry.is_dialable:
             listeners.append(("port", host, entry.port))
         for column, address, port in listeners:
             if (key := (machine, address, port)) in owners:

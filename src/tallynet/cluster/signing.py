@@ -30,7 +30,7 @@ def sign_requests(
         listeners = {
             (member.host, member.port): member.index
             for member in members.values()
-            if member.accepts_inbound and member.index not in ledger.removed_indices
+            if member.is_dialable and member.index not in ledger.removed_indices
         }
         certificates: list[Member] = []
         for path in request_paths:
@@ -95,7 +95,7 @@ def sign_tally_permission(directory: Path, round_number: int, reader: int) -> st
 
 
 def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:
-    if member.accepts_inbound:
+    if member.is_dialable:
         owner = listeners.setdefault((member.host, member.port), member.index)
         if owner != member.index:
             raise OperatorError(

@@ -47,7 +47,8 @@ class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.retained_label_rounds is not None and self.member.is_dialable:
             raise ValueError(
-                "retained_label_rounds is set; expected only for an outbound-only peer"
+                "retained_label_rounds is set; expected only for an outbound-only or "
+                "intermittent peer"
             )
 
 

@@ -125,7 +125,7 @@ class Repair:
         # A partition or a pause must not use up the timeout: the only copies may be leaving.
         seconds, self._check_time = self._clock.now - self._check_time, self._clock.now
         if has_quorum and self._history.epoch.layout.leaving and self._has_handover_work:
-            self._failure_seconds += min(seconds, self._timing.max_retry_delay_seconds)
+            self._failure_seconds += min(max(seconds, 0), self._timing.max_retry_delay_seconds)
         self._backfill_labels()
         self._queue.check_timeouts()
         if not self._queue.rounds:
