@@ -4,7 +4,7 @@ groups:
   - name: tallynet
     rules:
       - alert: TallynetQuorumUnreachable
-        expr: max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_quorum)
+        expr: max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_decision_quorum)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -13,9 +13,9 @@ groups:
 
       - alert: TallynetQuorumMarginLow
         expr: >-
-          0 <= (max by (job) (tallynet_reachable_peers) - max by (job) (tallynet_quorum))
-          < 0.1 * max by (job) (tallynet_registered_peers)
-          and max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_registered_peers)
+          0 <= (max by (job) (tallynet_reachable_peers) - max by (job) (tallynet_decision_quorum))
+          < 0.1 * max by (job) (tallynet_always_on_peers)
+          and max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_always_on_peers)
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -23,7 +23,7 @@ groups:
           remedy: Remove the peers of `tallynet membership list --absent-rounds N` while a quorum is left.
 
       - alert: TallynetRoundStalled
-        # Set `for` well above the usual duration of a round.
+        # Set `for` well above the usual duration of a round, which is hours with intermittent peers.
         expr: >-
           max by (job) (tallynet_votes) > 0
           and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1h)
@@ -45,7 +45,7 @@ groups:
           remedy: Read `aborted_attempts` in the record of the open round.
 
       - alert: TallynetPeerBlocked
-        expr: tallynet_cause{cause!~"waiting_for_votes|deciding"} == 1
+        expr: tallynet_cause{cause!~"waiting_for_.*|deciding"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

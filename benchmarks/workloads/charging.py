@@ -75,7 +75,7 @@ class ChargingModel:
         }
         genesis_role = "always_on" if "always_on" in roles else "inbound"
         devices = []
-        for role, rows in zip(roles, periods, strict=True):
+        for role, rows, zone in zip(roles, periods, zones.tolist(), strict=True):
             is_visitor = role == "outbound_only" and generator.random() < self.visit_percent / 100
             if role == "always_on":
                 intervals = [(0.0, self.duration_seconds)]
@@ -88,7 +88,7 @@ class ChargingModel:
                 intervals = merge_intervals([(0.0, departure_time), *intervals], MIN_GAP_SECONDS)
             sessions = [_sample_session(generator, *times, is_visitor) for times in intervals]
             training_seconds = generator.uniform(*TRAINING_RANGE_SECONDS)
-            devices.append(Device(role, training_seconds, role == genesis_role, sessions))
+            devices.append(Device(role, training_seconds, role == genesis_role, sessions, zone))
         for role in ("inbound", "outbound_only"):
             _mark_wiped_sessions(generator, [device for device in devices if device.role == role])
         return devices

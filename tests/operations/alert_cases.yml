@@ -2,12 +2,13 @@
 rule_files: [../../examples/alerts.yml]
 evaluation_interval: 1m
 tests:
-  - name: a healthy network, an idle one and a small one
+  - name: a healthy network, an idle one, a small one, and one with intermittent peers
     interval: 1m
     input_series:
       - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 90x150}
-      - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet"}', values: 60x150}
       - {series: 'tallynet_registered_peers{job="tallynet"}', values: 100x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet"}', values: 100x150}
       - {series: 'tallynet_votes{job="tallynet"}', values: 10x150}
       - {series: 'tallynet_final_rounds_total{job="tallynet"}', values: 0+1x150}
       - {series: 'tallynet_aborted_attempts_total{job="tallynet"}', values: 0+1x150}
@@ -17,8 +18,15 @@ tests:
       - {series: 'tallynet_votes{job="tallynet-idle"}', values: 0x150}
       - {series: 'tallynet_final_rounds_total{job="tallynet-idle"}', values: 7x150}
       - {series: 'tallynet_reachable_peers{job="tallynet-small"}', values: 2x150}
-      - {series: 'tallynet_quorum{job="tallynet-small"}', values: 2x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet-small"}', values: 2x150}
       - {series: 'tallynet_registered_peers{job="tallynet-small"}', values: 2x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet-small"}', values: 2x150}
+      - {series: 'tallynet_reachable_peers{job="tallynet-intermittent"}', values: 19x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet-intermittent"}', values: 12x150}
+      - {series: 'tallynet_quorum{job="tallynet-intermittent"}', values: 120x150}
+      - {series: 'tallynet_registered_peers{job="tallynet-intermittent"}', values: 200x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet-intermittent"}', values: 20x150}
+      - {series: 'tallynet_cause{job="tallynet-intermittent",cause="waiting_for_intermittent_peers"}', values: 1x150}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 150m, exp_samples: []}
 
@@ -26,8 +34,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tallynet_reachable_peers{job="tallynet"}', values: 65x20 50x130}
-      - {series: 'tallynet_quorum{job="tallynet"}', values: 60x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet"}', values: 60x150}
       - {series: 'tallynet_registered_peers{job="tallynet"}', values: 100x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet"}', values: 100x150}
       - {series: 'tallynet_votes{job="tallynet"}', values: 10x150}
       - {series: 'tallynet_final_rounds_total{job="tallynet"}', values: 7x150}
       - {series: 'tallynet_aborted_attempts_total{job="tallynet"}', values: 0x100 1+1x50}

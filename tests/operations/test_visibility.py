@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import re
 import subprocess
+from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -18,6 +19,7 @@ from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import LOOPBACK_HOST, RosterEntry
 from tallynet.dashboard.page import format_indices, render_page
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.progress import Progress
 from tests.browser import check_page_width
 from tests.cluster.support import (
     CLASS_COUNT,
@@ -31,7 +33,7 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
-from tests.operations.large_snapshot import build_large_snapshot
+from tests.operations.large_snapshot import NOW, build_large_snapshot
 
 COHORTS = ["<img src=x onerror=alert(1)>", "日本語 & {{ 7 * 7 }}"]
 FIRST_LABELS = compute_expected_labels(1, [0, 1])
@@ -156,6 +158,32 @@ def test_page_of_a_large_fleet_is_small_and_fits_a_phone(page):
     page.add_style_tag(path=Path(dashboard.__file__).with_name("static") / "style.css")
     expect(page.locator("#missing")).to_contain_text("Not shown, with more votes: 88 cohorts.")
     check_page_width(page)
+
+
+@pytest.mark.parametrize(
+    ("vote_count", "times", "expected_text"),
+    [
+        (9_000, (NOW + 7_200, None), "the quorum is reached in about 2.0 h"),
+        (9_000, (NOW - 600, None), "the quorum was expected 10 min ago"),
+        (25_000, (None, NOW - 3_600), "The wait for the target ends in at most 5.0 h"),
+    ],
+)
+def test_page_shows_offline_intermittent_peers_as_usual(vote_count, times, expected_text):
+    snapshot = replace(build_large_snapshot(), attendance=None)
+    vars(snapshot.status).update(
+        always_on_count=4_000,
+        decision_quorum=2_400,
+        target_vote_count=28_000,
+        target_timeout_seconds=21_600,
+        cause="waiting_for_intermittent_peers",
+        progress=Progress(vote_count, 24_000, 3_900, "", *times),
+    )
+    content = render_page(snapshot, error=None)
+    assert expected_text in content
+    assert "3,900 reachable always-on peers" in content
+    assert "a margin of 1,500" in content
+    assert 'class="alarm"' not in content
+    assert 'id="alert"' not in content
 
 
 def test_indices_are_shown_as_a_few_ranges():

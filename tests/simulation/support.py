@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.decision import Abort
@@ -94,3 +95,8 @@ def count_sent_messages(simulation):
     counts = Counter()
     simulation.hooks.on_send.append(lambda _, __, frame: counts.update(map(type, frame)))
     return counts
+
+
+def synchronize_unix_clocks(simulation, monkeypatch):
+    """Make the time of day that of the scheduler. Otherwise each process has its own origin."""
+    monkeypatch.setattr(PeerClock, "read_unix_time", lambda _: simulation.scheduler.now)

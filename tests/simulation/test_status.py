@@ -1,10 +1,12 @@
 """The status names the cause whenever the network cannot progress, also while it is idle."""
 
+import math
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from tallynet.protocol.messages.dispersal import CellView
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -16,6 +18,7 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
+    synchronize_unix_clocks,
 )
 
 SETTLING_SECONDS = 90  # virtual; a count needs one heartbeat for each level to reach the leaves
@@ -95,3 +98,58 @@ def test_any_peer_learns_who_has_not_voted_and_who_is_unreachable():
 
     simulation.wait_until(fetch_attendance, TIMEOUT_SECONDS, "the attendance")
     assert (list(replies[-1].admitted), list(replies[-1].unreachable)) == ([0, 1, 12], [3, 15])
+
+
+def start_intermittent_fleet(always_on_count, peer_count):
+    """Return a simulation in which the intermittent peers have stopped."""
+    members = [build_member(i, is_intermittent=i >= always_on_count) for i in range(peer_count)]
+    simulation = start_network(members)
+    simulation.stop_peers(range(always_on_count, peer_count))
+    return simulation
+
+
+@pytest.mark.parametrize("is_voting", [False, True], ids=["idle", "voting"])
+def test_offline_intermittent_peers_differ_from_an_outage_of_the_always_on_peers(is_voting):
+    simulation = start_intermittent_fleet(10, 30)
+    admit_votes(simulation, range(10) if is_voting else [])
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert collect_views(simulation, range(10)) == {("waiting_for_intermittent_peers", 10)}
+    status = get_status(simulation, 0)
+    assert (status.always_on_count, status.decision_quorum, status.progress.quorum) == (10, 6, 18)
+
+    simulation.stop_peers(range(5, 10))
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert collect_views(simulation, range(5)) == {("no_quorum", 5)}
+    reason = get_status(simulation, 0).progress.reason
+    assert reason == "5 of 10 always-on peers are reachable; a decision needs 6"
+
+
+def test_always_on_peers_that_can_supply_the_quorum_wait_for_their_own_votes():
+    simulation = start_intermittent_fleet(6, 10)
+    assert {cause for cause, _ in collect_views(simulation, range(6))} == {"waiting_for_votes"}
+
+
+def test_quorum_time_is_estimated_from_the_arrivals_and_causes_no_message(monkeypatch):
+    simulation = start_intermittent_fleet(5, 40)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    progresses, start_time = set(), simulation.scheduler.now
+
+    def record_frame(process, destination, frame):
+        progresses.update(m.status.progress for m in frame if isinstance(m, CellView) and m.status)
+
+    simulation.hooks.on_send.append(record_frame)
+    admit_votes(simulation, range(5))
+    # The expected times of 35 votes, each of which arrives at a rate of 1 in 500 s.
+    vote_times = [start_time + 500 * math.log(35.5 / (34.5 - index)) for index in range(19)]
+    for peer, vote_time in enumerate(vote_times[:12], start=5):
+        simulation.scheduler.advance_time(vote_time - simulation.scheduler.now)
+        start_peers(simulation, [peer])
+        admit_votes(simulation, [peer])
+        simulation.stop_peers([peer])
+    remaining_seconds = vote_times[-1] - simulation.scheduler.now
+    simulation.scheduler.advance_time(2 * remaining_seconds)  # no further vote arrives
+
+    estimate = get_status(simulation, 0).progress.estimated_quorum_time
+    assert estimate == pytest.approx(vote_times[-1], abs=remaining_seconds / 4)
+    estimates = {(item.vote_count, item.estimated_quorum_time) for item in progresses}
+    assert len(estimates) == len({item.vote_count for item in progresses})

@@ -32,6 +32,7 @@ class Device:
     training_seconds: float  # from reading a round's labels while online to voting in the next one
     is_started_at_genesis: bool
     sessions: list[Session]
+    time_zone: int = 0
 
     def find_vote_time(self, open_time: float) -> float:
         """Return when the device first votes in a round that opens at `open_time`, or infinity."""
@@ -49,25 +50,30 @@ class Fleet:
     duration_seconds: float
     straggler_timeout_seconds: float
 
-    def compute_ideal_final_times(self, quorum: int) -> list[float]:
+    def compute_ideal_final_times(
+        self, quorum: int, target: int = 0, target_timeout_seconds: float = 0.0
+    ) -> list[float]:
         """Return when a server that is always available and has no latency makes each round final.
 
-        From the vote that completes the quorum, it waits until every online device has voted, or
-        for the straggler timeout. A visit takes no time.
+        From the vote that completes the quorum, it waits for `target` votes or their timeout. It
+        then waits until every online device has voted, or for the straggler timeout. A visit
+        takes no time.
         """
         final_times: list[float] = []
         open_time = -1e-9  # sessions that start at time 0 vote at once
         while True:
             vote_times = [device.find_vote_time(open_time) for device in self.devices]
-            quorum_time = sorted(vote_times)[quorum - 1]
+            times = sorted(vote_times)
+            target_time = times[max(quorum, target) - 1]
+            wait_end = min(target_time, times[quorum - 1] + target_timeout_seconds)
             stragglers = merge_intervals(
                 (session.start, min(session.end, vote_time))
                 for device, vote_time in zip(self.devices, vote_times, strict=True)
                 for session in device.sessions
                 if not session.is_visit and session.start < vote_time
             )
-            ends = (end for start, end in stragglers if start <= quorum_time < end)
-            open_time = min(next(ends, quorum_time), quorum_time + self.straggler_timeout_seconds)
+            ends = (end for start, end in stragglers if start <= wait_end < end)
+            open_time = min(next(ends, wait_end), wait_end + self.straggler_timeout_seconds)
             if open_time >= self.duration_seconds:
                 return final_times
             final_times.append(open_time)

@@ -1,5 +1,6 @@
 """Ask the peers of a cluster for their state, and explain why the current round is not final."""
 
+import time
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
@@ -13,7 +14,7 @@ from tallynet.cluster.processes import find_peer_processes
 from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
-from tallynet.runtime.api.remedies import HEALTHY_CAUSES, explain_status
+from tallynet.runtime.api.remedies import HEALTHY_CAUSES, describe_wait, explain_status
 
 QUERY_TIMEOUT_SECONDS = 5.0
 QUERY_THREAD_COUNT = 32
@@ -85,7 +86,7 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
         best.cause,
         best.remedy,
     )
-    explanation = _explain_round(current_round, peers)
+    explanation = _explain_round(best, peers)
     return ClusterStatus(best.last_final_round, current_round, explanation, peers)
 
 
@@ -127,17 +128,24 @@ def _explain_silence(peer_count: int) -> str:
     return f"{subject}. `tallynet cluster start` starts the stopped ones."
 
 
-def _explain_round(current: RoundStatus, peers: Sequence[PeerReport]) -> str:
+def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
     progress, statuses = current.progress, [peer.status for peer in peers if peer.status]
-    reachable = "unknown" if progress.reachable_count is None else progress.reachable_count
+    reachable = "unknown" if progress.reachable_count is None else str(progress.reachable_count)
+    if current.always_on_count < current.registered_count:
+        reachable += (
+            f" of {format_count(current.always_on_count, 'always-on peer')}, "
+            f"and a decision needs {current.decision_quorum}"
+        )
     admitted_count = sum(status.vote == "admitted" for status in statuses)
     registered = format_count(current.registered_count, "registered peer")
     lines = [
-        f"Round {current.round} (attempt {current.attempt}) is not final. "
-        f"Peer {current.reported_by} reports: {progress.reason}. {current.remedy}",
+        f"Round {current.last_final_round + 1} (attempt {current.attempt}) is not final. "
+        f"Peer {current.peer} reports: {progress.reason}. {current.remedy}",
         f"Acknowledged votes: {max(progress.vote_count, admitted_count)}; "
         f"quorum: {progress.quorum} of {registered}; reachable: {reachable}.",
     ]
+    if sentence := describe_wait(current, time.time()):
+        lines.append(sentence)
     if pending_count := sum(status.vote == "pending" for status in statuses):
         subject = "1 vote is" if pending_count == 1 else f"{pending_count} votes are"
         lines.append(f"{subject} waiting on these peers to be acknowledged.")

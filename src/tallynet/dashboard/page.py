@@ -8,7 +8,7 @@ from typing import NamedTuple
 from tallynet.dashboard.snapshot import SHOWN_ROUND_COUNT, FinalRound, Snapshot
 from tallynet.html_templates import load_template
 from tallynet.runtime.api.bodies import Attendance, CohortAttendance
-from tallynet.runtime.api.remedies import HEALTHY_CAUSES
+from tallynet.runtime.api.remedies import HEALTHY_CAUSES, describe_wait
 
 SHOWN_COHORT_COUNT = 12
 SHOWN_RANGE_COUNT = 6  # of peer indices, in one list
@@ -34,13 +34,14 @@ def render_page(snapshot: Snapshot | None, error: str | None) -> str:
     if attendance is not None and attendance.is_voting:  # it is newer than the status
         cohorts = attendance.cohorts.values()
         vote_count = sum(cohort.vote_count for cohort in cohorts)
-        reachable_count = status.registered_count - sum(len(c.unreachable) for c in cohorts)
+        reachable_count = status.always_on_count - sum(len(c.unreachable) for c in cohorts)
     times = {item.record.round: _compute_times(item) for item in snapshot.final_rounds}
     return _TEMPLATE.render(
         snapshot=snapshot,
         error=error,
         age_seconds=time.time() - snapshot.read_time,
         is_healthy=status.cause in HEALTHY_CAUSES,
+        wait_description=describe_wait(status, snapshot.read_time),
         vote_count=vote_count,
         reachable_count=reachable_count,
         missing_cohorts=_list_missing_cohorts(attendance),

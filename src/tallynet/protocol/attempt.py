@@ -165,7 +165,14 @@ class Attempt:
             self.relay.has_proposal,
         )
         self._proposer = Proposer(
-            environment, detector, random, height_state, self.fleet_acceptor, self.relay, router
+            environment,
+            detector,
+            disk,
+            random,
+            height_state,
+            self.fleet_acceptor,
+            self.relay,
+            router,
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
@@ -311,6 +318,7 @@ class Attempt:
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
+            self._proposer.supervisor.handle_progress(view.status.progress)
             self.voter.add_active_leader(sender)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self.cell.voters)

@@ -85,6 +85,9 @@ class ClientRequests:
             attempt=epoch.attempt,
             height=epoch.height,
             registered_count=len(epoch.registry.members),
+            always_on_count=len(epoch.registry.acceptors),
+            decision_quorum=epoch.registry.compute_decision_quorum(self._identity.settings),
+            target_vote_count=epoch.registry.compute_target(self._identity.settings),
             proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
             cell=cell.index if cell else None,
             cell_leader=self._detector.find_unsuspected(leaders),
@@ -169,12 +172,11 @@ class ClientRequests:
         return round_number or (None if self._is_ready() else self._history.last_final_round + 1)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
-        registry, settings = self._history.epoch.registry, self._identity.settings
         return diagnose_round(
             self._get_attempt(),
             self._heartbeats,
-            registry.compute_quorum(settings),
-            registry.compute_decision_quorum(settings),
+            self._history.epoch.registry,
+            self._identity.settings,
             self._is_write_stalled(),
             self._conflicts.is_diverged,
             is_registered=self._identity.index in self._history.epoch.registry.members,

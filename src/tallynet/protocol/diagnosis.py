@@ -1,8 +1,10 @@
 """Says why the open round is not final, from the most local cause to the most general one."""
 
 from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress, describe_missing_quorum
+from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
 DIVERGENCE_REASON = (
@@ -13,8 +15,8 @@ DIVERGENCE_REASON = (
 def diagnose_round(
     attempt: Attempt | None,
     heartbeats: Heartbeats,
-    quorum: int,
-    decision_quorum: int,
+    registry: Registry,
+    settings: Settings,
     is_write_stalled: bool,
     is_diverged: bool,
     is_registered: bool,
@@ -22,7 +24,10 @@ def diagnose_round(
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.round_status
     reachable_count = heartbeats.reachable_count
-    cause: Cause
+    decision_quorum = registry.compute_decision_quorum(settings)
+    cause: Cause = "waiting_for_votes"
+    if len(registry.acceptors) < registry.compute_target(settings):
+        cause = "waiting_for_intermittent_peers"
     if is_write_stalled:
         cause = "storage_failing"
         reason = "this peer is waiting for its disk, and does not answer other peers"
@@ -35,18 +40,17 @@ def diagnose_round(
     elif heartbeats.is_isolated:
         cause, reason = "isolated", "this peer reaches no peer that accepts connections"
     elif reachable_count is not None and heartbeats.lacks_quorum:
-        cause, reason = "no_quorum", describe_missing_quorum(reachable_count, decision_quorum)
+        cause, reason = "no_quorum", describe_missing_quorum(reachable_count, registry, settings)
     elif not attempt.is_ready:
         cause = "catching_up"
         reason = "this peer is waiting for a quorum to confirm the newest decision"
     elif report is None:
-        cause = "waiting_for_votes"
         reason = "the round is waiting for votes; no count has reached this peer"
     elif (report.progress.reachable_count or decision_quorum) < decision_quorum:
         return "no_quorum", report.progress
     else:
-        return ("deciding" if report.is_sealed else "waiting_for_votes"), report.progress
+        return ("deciding" if report.is_sealed else cause), report.progress
     vote_count = 0 if report is None else report.progress.vote_count
     if attempt is not None and attempt.voter.admitted_id is not None:
         vote_count = max(1, vote_count)
-    return cause, Progress(vote_count, quorum, reachable_count, reason)
+    return cause, Progress(vote_count, registry.compute_quorum(settings), reachable_count, reason)

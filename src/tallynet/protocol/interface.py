@@ -24,6 +24,7 @@ class Table(enum.IntEnum):
     CLOSED_SET = 6  # by height
     ADMISSION = 7  # by height: the id of this peer's vote that was admitted
     VOTE_IDS = 8  # by height: the closed sets of a final round that is no longer retained
+    QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
 
 
 class Key(NamedTuple):
@@ -92,6 +93,7 @@ Cause = Literal[
     "no_quorum",
     "catching_up",
     "waiting_for_votes",
+    "waiting_for_intermittent_peers",  # the always-on peers are too few to supply the votes
     "deciding",
 ]
 
@@ -114,6 +116,9 @@ class Status(Struct, frozen=True):
     attempt: int
     height: int
     registered_count: int
+    always_on_count: int  # the registered peers that are not intermittent
+    decision_quorum: int  # how many of them a decision needs
+    target_vote_count: int  # the votes for which a round stays open; at least its quorum
     proposer: int | None
     cell: int | None
     cell_leader: int | None

@@ -10,7 +10,6 @@ from tallynet.protocol.records.progress import Progress
 def build_final_record(history: History, settings: Settings, round_number: int) -> RoundRecord:
     decision, final = history.get_final(round_number)
     epoch = history.build_epoch(decision.height)
-    proposed_ms = decision.proposed_unix_ms
     return RoundRecord(
         round=round_number,
         state="final",
@@ -30,8 +29,8 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
         height=decision.height,
         decision_hash=decision.compute_hash().hex(),
         opened_time=find_opened_time(history, round_number),
-        quorum_time=(proposed_ms - decision.quorum_age_ms) / 1000 if proposed_ms else None,
-        proposed_time=proposed_ms / 1000 or None,
+        quorum_time=decision.quorum_time,
+        proposed_time=decision.proposed_unix_ms / 1000 or None,
     )
 
 

@@ -15,7 +15,7 @@ class Clock(Protocol):
         """The time of the event that is being handled, in seconds."""
 
     def read_unix_time(self) -> float:
-        """Return the time of day, which can be wrong and is only ever shown to operators."""
+        """Return the time of day, which can be wrong and so never affects a result."""
 
     def schedule_check(self, time: float) -> None:
         """Have `check_timeouts` called at `time` or earlier."""

@@ -56,7 +56,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     is_rebalance_requested: bool = False
     # By the proposer's clock, for operators; they affect nothing. 0 is unknown.
     proposed_unix_ms: Natural = 0
-    quorum_age_ms: Natural = 0  # of a `Final`: for how long the round had had its quorum
+    quorum_age_ms: Natural = 0  # for how long the round had had its quorum
     # Peers that will be removed once others have copied their fragments. They get no new ones.
     leaving: PeerSet = NO_PEERS
     # Of the process behind each of `joins`. It is fresh above this height; see `Freshness`.
@@ -72,6 +72,13 @@ class Decision(HashedRecord, frozen=True, array_like=True):
         """Whether the next height has a new placement."""
         is_final = isinstance(self.outcome, Final)
         return self.is_rebalance_requested or self.changes_registry or not is_final
+
+    @property
+    def quorum_time(self) -> float | None:
+        """The Unix time at which the round had its quorum. Release 0.1.0 did not record it."""
+        if not self.proposed_unix_ms:
+            return None
+        return max(0, self.proposed_unix_ms - self.quorum_age_ms) / 1000
 
     def compute_next_position(self) -> Position:
         if isinstance(self.outcome, Abort):

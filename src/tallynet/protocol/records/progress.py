@@ -1,17 +1,31 @@
 """The state of an open round, as the proposer reports it to every peer."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.registry import Registry
+
+UnixTime = Annotated[float, Meta(ge=0, le=2**53)]
 
 
-class Progress(Struct, frozen=True):
+class Progress(Struct, frozen=True, omit_defaults=True):
     """Why the current round is not final yet, as far as this peer knows."""
 
     vote_count: int
     quorum: int
-    reachable_count: int | None  # None until it is known
+    reachable_count: int | None  # of the peers that are not intermittent; None until it is known
     reason: str
+    # By the proposer's clock. The first is set only where the quorum needs intermittent peers, the
+    # second once the round has waited for the participation target.
+    estimated_quorum_time: UnixTime | None = None
+    quorum_time: UnixTime | None = None
 
 
-def describe_missing_quorum(reachable_count: int, quorum: int) -> str:
+def describe_missing_quorum(reachable_count: int, registry: Registry, settings: Settings) -> str:
     subject = "1 peer is" if reachable_count == 1 else f"{reachable_count:,} peers are"
-    return f"{subject} reachable; a decision needs {quorum:,}"
+    if (acceptor_count := len(registry.acceptors)) < len(registry.members):
+        verb = "is" if reachable_count == 1 else "are"
+        subject = f"{reachable_count:,} of {acceptor_count:,} always-on peers {verb}"
+    return f"{subject} reachable; a decision needs {registry.compute_decision_quorum(settings):,}"

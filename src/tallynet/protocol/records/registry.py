@@ -133,6 +133,11 @@ class Registry:
         """Return how many votes a final round needs."""
         return compute_share(len(self.members), settings.quorum_percent)
 
+    def compute_target(self, settings: Settings) -> int:
+        """Return how many votes a round stays open for. It is at least the quorum."""
+        percent = max(settings.quorum_percent, settings.target_participation_percent)
+        return compute_share(len(self.members), percent)
+
     def compute_decision_quorum(self, settings: Settings) -> int:
         """Return how many acceptors a decision needs."""
         return compute_share(len(self.acceptors), settings.quorum_percent)

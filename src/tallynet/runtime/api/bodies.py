@@ -24,6 +24,7 @@ class PeerStatus(Status, frozen=True):
     genesis_digest: str
     storage_error: str | None  # why the peer cannot write to its disk
     minimum_label_votes: int = 1
+    target_timeout_seconds: float = 0.0
     remedy: str = ""  # what an operator can do about `cause`
     key_sequence: int = 0  # of the last key order that the network has applied
 

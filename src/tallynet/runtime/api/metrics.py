@@ -34,7 +34,15 @@ class _PeerCollector(Collector):
             ("registered_peers", "Peers in the registry.", status.registered_count),
             ("votes", "Votes known to be admitted in this attempt.", status.progress.vote_count),
             ("quorum", "Votes that the open round needs.", status.progress.quorum),
-            ("reachable_peers", "Peers that are reachable.", status.progress.reachable_count),
+            ("target_votes", "Votes for which a round stays open.", status.target_vote_count),
+            (
+                "estimated_quorum_timestamp_seconds",
+                "When the open round is expected to have its quorum.",
+                status.progress.estimated_quorum_time,
+            ),
+            ("always_on_peers", "Peers that are not intermittent.", status.always_on_count),
+            ("reachable_peers", "Reachable always-on peers.", status.progress.reachable_count),
+            ("decision_quorum", "Always-on peers that a decision needs.", status.decision_quorum),
             ("vote_pending", "1 while this peer's vote is not admitted.", status.vote == "pending"),
             (
                 "round_opened_timestamp_seconds",

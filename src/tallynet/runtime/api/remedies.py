@@ -2,9 +2,12 @@
 
 from collections.abc import Mapping
 
+from tallynet.formatting import format_duration
 from tallynet.protocol.interface import Cause, Status
+from tallynet.runtime.api.bodies import PeerStatus
 
-HEALTHY_CAUSES: frozenset[Cause] = frozenset({"waiting_for_votes", "deciding"})
+WAITING_CAUSES = frozenset[Cause]({"waiting_for_votes", "waiting_for_intermittent_peers"})
+HEALTHY_CAUSES = WAITING_CAUSES | frozenset[Cause]({"deciding"})
 
 REMEDIES: Mapping[Cause, str] = {
     "storage_failing": "Free space on this peer's disk, or repair it; the peer then resumes.",
@@ -17,6 +20,7 @@ REMEDIES: Mapping[Cause, str] = {
     "no_quorum": "Start or reconnect the missing peers; removing them needs a quorum too.",
     "catching_up": "Wait. If this lasts, start more peers: one that has restarted counts for less.",
     "waiting_for_votes": "Run a learner, or submit a vote, on each peer that has not voted.",
+    "waiting_for_intermittent_peers": "No action is needed: intermittent peers vote when they run.",
     "deciding": "No action is needed.",
 }
 
@@ -24,3 +28,21 @@ REMEDIES: Mapping[Cause, str] = {
 def explain_status(status: Status) -> str:
     """Return the reason and its remedy, as the end of a sentence."""
     return f"{status.progress.reason}. {REMEDIES.get(status.cause, '')}".rstrip()
+
+
+def describe_wait(status: PeerStatus, unix_time: float) -> str:
+    """Return a sentence on how long an open round still waits for votes, or "" if it is unknown."""
+    progress = status.progress
+    if status.cause not in WAITING_CAUSES:
+        return ""
+    if progress.estimated_quorum_time is not None:
+        if (seconds := progress.estimated_quorum_time - unix_time) >= 0:
+            return f"At the recent rate, the quorum is reached in about {format_duration(seconds)}."
+        return f"Votes have slowed down: the quorum was expected {format_duration(-seconds)} ago."
+    if progress.quorum_time is not None and (
+        progress.quorum <= progress.vote_count < status.target_vote_count
+    ):
+        seconds = progress.quorum_time + status.target_timeout_seconds - unix_time
+        if seconds > 0:
+            return f"The wait for the target ends in at most {format_duration(seconds)}."
+    return ""

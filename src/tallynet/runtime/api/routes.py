@@ -89,6 +89,7 @@ class Routes:
                 class_count=self._settings.class_count,
                 averaged_probe_count=self._settings.averaged_probe_count,
                 minimum_label_votes=self._settings.minimum_label_votes,
+                target_timeout_seconds=self._settings.target_timeout_seconds,
                 task_digest=self._settings.task_digest,
                 genesis_digest=self._driver.directory.genesis_digest.hex(),
                 storage_error=self._driver.storage_error,

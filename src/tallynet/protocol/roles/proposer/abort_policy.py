@@ -91,7 +91,7 @@ class AbortPolicy:
         if self._prover.is_renewing and not self._supervisor.is_closing:
             wiped_count = len(self._prover.wiped)
             return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {wiped_count}"
-        if self._supervisor.has_quorum:
+        if self._supervisor.has_enough_votes:
             return None
         delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:

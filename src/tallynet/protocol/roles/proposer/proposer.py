@@ -13,6 +13,7 @@ from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
@@ -53,6 +54,7 @@ class Proposer:
         self,
         environment: Environment,
         detector: FailureDetector,
+        disk: Disk,
         random: Random,
         height_state: HeightState,
         acceptor: FleetAcceptor,
@@ -64,7 +66,7 @@ class Proposer:
         self._index = environment.identity.index
         self._settings = environment.identity.settings
         self._timing = environment.identity.timing
-        self.supervisor = Supervisor(environment, detector, height_state, router)
+        self.supervisor = Supervisor(environment, detector, disk, height_state, router)
         self._epoch = height_state.epoch
         self._acceptor = acceptor
         self._relay = relay

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.reports import (
@@ -20,6 +21,8 @@ from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.records.uplinks import Uplinks
+from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
+from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -32,10 +35,11 @@ class Phase(enum.IntEnum):
 
     IDLE = 0
     VOTING = 1
-    QUORUM_REACHED = 2  # some cell still expects a vote
-    DRAINING = 3
-    FORCED = 4
-    TALLYING = 5  # every cell has closed
+    AWAITING_TARGET = 2  # the quorum has voted
+    AWAITING_STRAGGLERS = 3  # some cell still expects a vote
+    DRAINING = 4
+    FORCED = 5
+    TALLYING = 6  # every cell has closed
 
 
 _STAGES = {
@@ -50,6 +54,7 @@ class Supervisor:
         self,
         environment: Environment,
         detector: FailureDetector,
+        disk: Disk,
         height_state: HeightState,
         router: Router,
     ) -> None:
@@ -59,7 +64,12 @@ class Supervisor:
         self._timing = environment.identity.timing
         self._epoch = height_state.epoch
         self._cells = height_state.epoch.layout.cells
-        self._quorum = height_state.epoch.registry.compute_decision_quorum(self._settings)
+        registry = height_state.epoch.registry
+        self._quorum = registry.compute_decision_quorum(self._settings)
+        self._vote_quorum = registry.compute_quorum(self._settings)
+        self._target = ParticipationTarget(environment, disk, self._epoch)
+        self._estimator = QuorumEstimator(len(registry.members), self._vote_quorum)
+        self._needs_intermittent_peers = len(registry.acceptors) < self._vote_quorum
         self._height_state = height_state
         self._router = router
         self._detector = detector
@@ -94,8 +104,9 @@ class Supervisor:
         return self._phase >= Phase.VOTING
 
     @property
-    def has_quorum(self) -> bool:
-        return self._phase >= Phase.QUORUM_REACHED
+    def has_enough_votes(self) -> bool:
+        """Whether the round closes within the straggler timeout."""
+        return self._phase >= Phase.AWAITING_STRAGGLERS
 
     @property
     def is_closing(self) -> bool:
@@ -103,7 +114,8 @@ class Supervisor:
 
     @property
     def quorum_age_seconds(self) -> float:
-        return max(0.0, self._clock.now - self._start_times[Phase.QUORUM_REACHED])
+        seconds = self._clock.now - self._start_times[Phase.AWAITING_TARGET]
+        return max(seconds, self._target.quorum_age_seconds)
 
     @property
     def reachable(self) -> PeerSet:
@@ -144,6 +156,10 @@ class Supervisor:
         elif report.is_voting:
             self._enter_phase(Phase.VOTING)
 
+    def handle_progress(self, progress: Progress) -> None:
+        """Note what the current proposer reports, since this peer may succeed it."""
+        self._target.adopt_quorum_time(progress.quorum_time)
+
     def handle_unreachable_cells(self, cells: PeerSet) -> None:
         """Take `cells` as blocked until their next report."""
         report, voters = self._report, Subset.from_cells(self._epoch.layout, cells).build_set()
@@ -162,6 +178,8 @@ class Supervisor:
     def check_timeouts(self) -> None:
         if not self.is_voting:
             return
+        if self._needs_intermittent_peers:
+            self._estimator.record_vote_count(len(self.admitted), self._clock.read_unix_time())
         self._check_closing()
         self._send_close_requests()
         self._demand_tally()
@@ -242,10 +260,13 @@ class Supervisor:
         if self._phase >= Phase.FORCED or self._find_shortfall():
             return
         report = self._report
+        self._enter_phase(Phase.AWAITING_TARGET)
+        if not (self.has_enough_votes or self._target.check_target(report)):
+            return
         is_waiting = report.waiting_cells or report.cells != self._router.all_cells
-        self._enter_phase(Phase.QUORUM_REACHED if is_waiting else Phase.DRAINING)
-        quorum_time = self._start_times[Phase.QUORUM_REACHED]
-        if self._clock.check_deadline(quorum_time + self._settings.straggler_timeout_seconds):
+        self._enter_phase(Phase.AWAITING_STRAGGLERS if is_waiting else Phase.DRAINING)
+        start_time = self._start_times[Phase.AWAITING_STRAGGLERS]
+        if self._clock.check_deadline(start_time + self._settings.straggler_timeout_seconds):
             self._outbox.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
             self._enter_phase(Phase.FORCED)
 
@@ -282,15 +303,20 @@ class Supervisor:
     def _describe_progress(self) -> Progress:
         reachable_count = len(self.reachable)
         if not self.is_quorum_reachable:
-            reason = describe_missing_quorum(reachable_count, self._quorum)
+            reason = describe_missing_quorum(reachable_count, self._epoch.registry, self._settings)
         elif cause := self.find_abort_cause():
             reason = cause[1]
         elif self._phase is Phase.TALLYING:
             reason = "the votes are being tallied and the result decided"
         elif self.is_closing:
             reason = f"cells that are still closing: {len(self._find_open_cells())}"
-        else:
-            missing_count = len(self.reachable - self.admitted)
-            reason = self._find_shortfall() or f"reachable peers without a vote: {missing_count}"
-        quorum = self._epoch.registry.compute_quorum(self._settings)
-        return Progress(len(self.admitted), quorum, reachable_count, reason)
+        elif self._phase is Phase.AWAITING_TARGET:
+            reason = self._target.describe_shortfall(self.admitted)
+        elif shortfall := self._find_shortfall():
+            reason = shortfall
+        elif missing := self.reachable - self.admitted:
+            reason = f"reachable peers without a vote: {len(missing)}"
+        else:  # such as an intermittent peer that is online
+            reason = f"cells that still expect a vote: {len(self._report.waiting_cells)}"
+        times = self._estimator.estimated_time, self._target.quorum_time
+        return Progress(len(self.admitted), self._vote_quorum, reachable_count, reason, *times)

@@ -60,7 +60,7 @@ class ReportForwarder:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._quorum_percent = environment.identity.settings.quorum_percent
+        self._settings = environment.identity.settings
         self._timing = environment.identity.timing
         self._detector = detector
         self._height = epoch.height
@@ -81,9 +81,10 @@ class ReportForwarder:
         old, new = merged.state, merge_reports(self._layout, merged.state, report)
         if replace(old, admitted=new.admitted) != new:
             merged.change_time, merged.has_unsent_change = now, True
-        # The proposer starts the straggler timeout at the quorum, which the groups reach together.
-        if len(old.admitted) < self._compute_quorum_share(key[0]) <= len(new.admitted):
-            merged.has_unsent_change = True
+        # The proposer acts at the quorum and at the target, which the groups reach together.
+        for percent in (self._settings.quorum_percent, self._settings.target_participation_percent):
+            if len(old.admitted) < self._compute_voter_share(key[0], percent) <= len(new.admitted):
+                merged.has_unsent_change = True
         merged.state, merged.expiry = new, now + self._timing.demand_lease_seconds
         unsent = merged.unsent
         merged.unsent = report if unsent is None else merge_reports(self._layout, unsent, report)
@@ -147,10 +148,10 @@ class ReportForwarder:
     def _get_node(self, level: int, cells: PeerSet) -> _Node:
         return level, self._router.get_group(level, cells.get_lowest())
 
-    def _compute_quorum_share(self, node: _Node) -> int:
+    def _compute_voter_share(self, node: _Node, percent: int) -> int:
         """Cells have equal numbers of voters, to within two."""
         voter_count = len(self._layout.ranked) * len(node[1]) // len(self._layout.cells)
-        return compute_share(voter_count, self._quorum_percent)
+        return compute_share(voter_count, percent)
 
     def _compute_progress_interval(self, node: _Node) -> float:
         (level, group), router, timing = node, self._router, self._timing

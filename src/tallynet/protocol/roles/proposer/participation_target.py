@@ -1,0 +1,77 @@
+"""Keeps a round that has its quorum open for the participation target, until a timeout.
+
+The timeout can be hours long, so its start must outlive the proposer. It is a Unix time that the
+proposer writes to its disk, that `Progress` brings to its backups, and that an `Abort` passes to
+the next attempt. A wrong clock or a lost copy changes only the length of the wait.
+See journal/target-participation.md.
+"""
+
+import math
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.formatting import format_count, format_duration
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.records.serialization import decode_value, encode_value
+
+_QUORUM_TIME_KEY = Key(Table.QUORUM_TIME, 0)
+
+
+class ParticipationTarget:
+    def __init__(self, environment: Environment, disk: Disk, epoch: Epoch) -> None:
+        settings, registry = environment.identity.settings, epoch.registry
+        self._clock = environment.clock
+        self._timeout_seconds = settings.target_timeout_seconds
+        self._disk = disk
+        self._epoch = epoch
+        self._vote_count = registry.compute_target(settings)
+        self._deadline = math.inf
+        self._stored_time: float | None = None
+        # A Unix time. It stays None in a round that never waits for the target.
+        self.quorum_time: float | None = None
+        if self._vote_count > registry.compute_quorum(settings):
+            self.adopt_quorum_time(epoch.earlier_quorum_time)
+            if (row := disk.read_row(_QUORUM_TIME_KEY)) is not None:
+                round_number, time = decode_value(row, tuple[int, float])
+                self._stored_time = time if round_number == epoch.round_number else None
+                self.adopt_quorum_time(self._stored_time)
+
+    @property
+    def quorum_age_seconds(self) -> float:
+        if self.quorum_time is None:
+            return 0.0
+        return max(0.0, self._clock.read_unix_time() - self.quorum_time)
+
+    def adopt_quorum_time(self, time: float | None) -> None:
+        if time is not None and (self.quorum_time is None or time < self.quorum_time):
+            self.quorum_time = time
+
+    def check_target(self, report: CellReport) -> bool:
+        """Return whether the wait is over for a round whose `report` has a quorum."""
+        if len(report.admitted) >= self._vote_count or self._was_closed_early(report):
+            return True
+        self.adopt_quorum_time(self._clock.read_unix_time())
+        if self.quorum_time != self._stored_time:
+            self._stored_time = self.quorum_time
+            row = encode_value((self._epoch.round_number, self.quorum_time))
+            self._disk.write_row(_QUORUM_TIME_KEY, row)
+            self._disk.request_sync()
+        remaining_seconds = self._timeout_seconds - self.quorum_age_seconds
+        self._deadline = min(self._deadline, self._clock.now + remaining_seconds)
+        return self._clock.check_deadline(self._deadline)
+
+    def describe_shortfall(self, admitted: PeerSet) -> str:
+        peers = format_count(len(self._epoch.registry.members), "peer")
+        timeout = format_duration(self._timeout_seconds)
+        return (
+            f"{len(admitted):,} of {peers} have voted; the round stays open for "
+            f"{self._vote_count:,}, at most {timeout} after its quorum"
+        )
+
+    def _was_closed_early(self, report: CellReport) -> bool:
+        """A cell that has closed without all of its votes proves that a proposer ended the wait."""
+        cells = self._epoch.layout.cells
+        return any(cells[index].voters - report.admitted for index in report.closed_set_checksums)
