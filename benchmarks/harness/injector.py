@@ -156,15 +156,16 @@ class FaultInjector:
                 await self._kill_peers(fault, peers)
 
     async def _run_sleep_cycle(self, peer: int) -> None:
-        cycle = self._workload.sleep_cycle
+        cycle, is_joining = self._workload.sleep_cycle, peer in self._unregistered_peers
         random = Random(f"{cycle.seed} {peer}")
         await self._sleep_unless_finishing(random.uniform(0, cycle.mean_awake_seconds))
         while self._round_number < self._workload.round_count and not self._finishing.is_set():
-            is_pause = random.random() < SLEEP_PAUSE_SHARE
+            action = "pause" if random.random() < SLEEP_PAUSE_SHARE else "kill"
             seconds = random.uniform(0, 2 * cycle.mean_asleep_seconds)
-            action = "pause" if is_pause else "kill"
             fault = Fault(self._round_number, action, duration_seconds=seconds)
-            await (self._pause_peers if is_pause else self._kill_peers)(fault, [peer])
+            # A join is withdrawn if its process stops, so a joining peer stays awake.
+            if not (is_joining and peer in self._unregistered_peers):
+                await (self._pause_peers if action == "pause" else self._kill_peers)(fault, [peer])
             await self._sleep_unless_finishing(random.uniform(0, 2 * cycle.mean_awake_seconds))
 
     async def _wait_for_end(self, fault: Fault) -> bool:
