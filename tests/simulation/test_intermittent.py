@@ -1,0 +1,89 @@
+"""Intermittent peers vote and read. The others decide, and do all of the work."""
+
+import pytest
+
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    join_peers,
+    list_abort_reasons,
+    read_tally,
+    start_network,
+    start_peers,
+)
+
+ALWAYS_ON = range(6)
+PHONES = range(6, 30)
+QUORUM = 18
+
+
+def start_sleeping_fleet():
+    members = [build_member(i, is_intermittent=i in PHONES) for i in range(PHONES.stop)]
+    simulation = start_network(members, FIXED_RATES)
+    simulation.stop_peers(PHONES)
+    return simulation
+
+
+def visit_in_turn(simulation, phones):
+    for phone in phones:
+        start_peers(simulation, [phone])
+        admit_votes(simulation, [phone])
+        simulation.stop_peers([phone])
+
+
+def test_round_is_final_at_the_quorum_of_all_peers_with_one_phone_awake_at_a_time():
+    simulation = start_sleeping_fleet()
+    admit_votes(simulation, ALWAYS_ON)
+    visit_in_turn(simulation, range(PHONES.start, QUORUM - 1))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert simulation.last_final_round == 0
+    visit_in_turn(simulation, [QUORUM - 1])
+
+    assert set(simulation.wait_for_round(1, 10).counted) == set(range(QUORUM))
+    assert not list_abort_reasons(simulation)
+    start_peers(simulation, [PHONES[-1]])
+    read_tally(simulation, PHONES[-1], 1)
+
+
+def test_votes_of_sleeping_phones_are_carried_over_a_join():
+    simulation = start_sleeping_fleet()
+    visit_in_turn(simulation, PHONES[:13])
+    join_peers(simulation, 1)
+    assert list_abort_reasons(simulation)
+    admit_votes(simulation, ALWAYS_ON)
+
+    assert set(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == {*ALWAYS_ON, *PHONES[:13]}
+
+
+@pytest.mark.parametrize("lost_count", [2, 3])
+def test_decision_needs_a_quorum_of_the_always_on_peers_however_many_phones_are_awake(lost_count):
+    simulation = start_sleeping_fleet()
+    start_peers(simulation, PHONES)
+    simulation.stop_peers(ALWAYS_ON[:lost_count])
+    for phone in PHONES:
+        simulation.clients[phone].submit_vote(1)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    assert simulation.last_final_round == (lost_count == 2)
+
+
+def test_phones_get_no_poll_and_are_no_cause_to_bypass_a_relay():
+    simulation, recipients = start_sleeping_fleet(), set()
+    start_peers(simulation, PHONES[:12])
+    simulation.hooks.on_send.append(
+        lambda _, peer, frame: recipients.update(
+            peer for message in frame if type(message) in (RelayRequest, RelayChunk)
+        )
+    )
+    visit_in_turn(simulation, PHONES[-1:])
+    assert recipients and recipients <= set(ALWAYS_ON)
+    admit_votes(simulation, range(QUORUM))
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    simulation.wait_for_catch_up(PHONES[:12], 1)
+
+    assert recipients >= set(PHONES[:12])
+    assert not simulation.count_marks()[Mark.RELAY_BYPASSED]
