@@ -92,6 +92,9 @@ abort timeout; the loss must now be reported again after it. And a `Decided` mes
 - **Always waiting 4 s** before skipping a suspected source of a small vote saved no rebuild.
 - **Rotating the rebuilders of old rounds too** lowered the worst download of two overlapping partitions only from 25.6 to 24.5 V.
 - **Pausing background repair** while a link is busy once gave 27 s in place of 34 s. A round without a quorum would suspend the repair for good.
+- **Pausing it only while the open round is late, for at most a minute,** lowered the mean upload of `partition_heal`'s round 4 from
+  11.9 to 10.4 V (250 peers, two seeds), and neither its time nor its worst peer. Most of those bytes repair round 3, which is needed.
+- **Rebuilding one vote, not all, when a repair transfer stalls** changed nothing there.
 - **The path monitor on every peer** found a heal 1.3 s sooner than the redial does, but polls each connection every second.
 
 ## Real processes
