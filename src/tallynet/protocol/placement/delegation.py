@@ -23,9 +23,7 @@ from tallynet.protocol.placement.layout import (
     get_proposer_offset,
 )
 from tallynet.protocol.placement.placement import (
-    MAX_KBPS,
     Placement,
-    get_uplink_kbps,
     has_low_bandwidth,
 )
 
@@ -59,10 +57,6 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     return not is_holder and (has_low_bandwidth(member) or not member.is_dialable)
 
 
-def is_much_faster(member: Member, other: Member) -> bool:
-    return _get_rate(member) >= 2 * _get_rate(other)
-
-
 def is_replicated(slice_bytes: int, slice_count: int) -> bool:
     """Return whether a vote with slices of this size is small enough for standbys to get them."""
     return slice_bytes * slice_count <= MAX_REPLICATED_VOTE_BYTES
@@ -89,15 +83,11 @@ def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> It
     if (first := get_delegates(layout, cell, height).get(voter)) is not None:
         yield first
     others = (holder for holder in cell.iterate_holders(voter) if holder != first)
-    members = layout.placement.registry.members
+    get_rate = layout.placement.get_rate
     leader = cell.get_first_leader(height)
     nearest = itertools.islice(others, STANDBY_CHOICE_COUNT)
-    yield from sorted(nearest, key=lambda h: (h == leader, -_get_rate(members[h]).bit_length()))
+    yield from sorted(nearest, key=lambda h: (h == leader, -get_rate(h).bit_length()))
     yield from others
-
-
-def _get_rate(member: Member) -> int:
-    return min(get_uplink_kbps(member), MAX_KBPS)  # no higher hint can be checked
 
 
 def _replace_delegates(
@@ -108,7 +98,7 @@ def _replace_delegates(
     holders = [peer for peer in cell.holders if peer != leader] or [leader]
     if not counts.keys() - holders:
         return delegates
-    rates = {peer: _get_rate(placement.registry.members[peer]) for peer in holders}
+    rates = {peer: placement.get_rate(peer) for peer in holders}
     replaced = dict(delegates)
     for voter, delegate in delegates.items():
         if delegate not in rates:
@@ -127,11 +117,7 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     cell = LazyCells(placement, is_available)[cell_index]
     relays = placement.ranked[: placement.relay_count]
     is_relay = np.isin(cell.holders, relays).tolist()
-    members = placement.registry.members
-
-    def get_rate(peer: int) -> int:
-        return _get_rate(members[peer])
-
+    members, get_rate = placement.registry.members, placement.get_rate
     proposer = placement.ranked[
         (placement.worker_count - 1 - get_proposer_offset(height)) % placement.worker_count
     ]

@@ -136,10 +136,13 @@ class Placement:
         voters: Indices = self._by_rank[self._cells_by_rank == cell_index]
         return voters
 
+    def get_rate(self, peer: int) -> int:
+        """Return the uplink rate in kbit/s, up to the highest that a measurement can check."""
+        return min(int(self.registry.members.uplink_kbps[peer]) or DEFAULT_UPLINK_KBPS, MAX_KBPS)
+
     def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:
         """Return those of `peers` whose uplink has at most half of their median rate."""
-        uplinks = self.registry.members.uplink_kbps[list(peers)].tolist()
-        rates = [min(kbps or DEFAULT_UPLINK_KBPS, MAX_KBPS) for kbps in uplinks]
+        rates = [self.get_rate(peer) for peer in peers]
         median = sorted(rates)[len(rates) // 2]
         return frozenset(p for p, rate in zip(peers, rates, strict=True) if 2 * rate <= median)
 

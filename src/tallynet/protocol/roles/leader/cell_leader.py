@@ -93,7 +93,7 @@ class CellLeader:
         self._uplinks: Uplinks = {}
         self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
-        self._is_leading = False
+        self.is_leading = False
         self._stage = ClosingStage.OPEN
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
@@ -104,10 +104,6 @@ class CellLeader:
         self._last_report: CellReport | None = None
         self._report_recipient: int | None = None
         self._last_progress: CellView | None = None
-
-    @property
-    def is_leading(self) -> bool:
-        return self._is_leading
 
     @property
     def _is_voting(self) -> bool:
@@ -143,7 +139,7 @@ class CellLeader:
             self._outbox.send_message(sender, self._last_progress)
         self._propose_entry()
         if (
-            self._is_leading
+            self.is_leading
             and not self._find_unannounced_voters(admissions) - self._detector.suspected
         ):
             self._send_report()
@@ -174,11 +170,11 @@ class CellLeader:
             self._migrations.repeat_old_searches()
         self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         # A close request may only answer this peer's report, which must not keep a backup leading.
-        if not self._is_leading:
+        if not self.is_leading:
             self._last_report = None
             self._take_role()
         self._voting_time = min(self._voting_time, self._clock.now)
-        if self._is_leading and sender != self._report_recipient:
+        if self.is_leading and sender != self._report_recipient:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
         is_sealed = self._stage is not ClosingStage.OPEN
@@ -189,19 +185,19 @@ class CellLeader:
 
     def check_timeouts(self) -> None:
         self._probe_leader()
-        is_awaited = self._store.fragments and not (self._is_leading or self._has_proposal())
+        is_awaited = self._store.fragments and not (self.is_leading or self._has_proposal())
         if is_awaited and self._predecessors.check_predecessors():
             self._take_role()
         if not self._is_voting:
             return
         self._clock.schedule_tick()
         candidates = self._cell.iterate_leaders(self._epoch.height)
-        was_leading, self._is_leading = self._is_leading, self._requests.should_lead(candidates)
-        if was_leading != self._is_leading and not self._is_first_candidate:
-            if self._is_leading:
+        was_leading, self.is_leading = self.is_leading, self._requests.should_lead(candidates)
+        if was_leading != self.is_leading and not self._is_first_candidate:
+            if self.is_leading:
                 self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
             self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
-        if not self._is_leading:
+        if not self.is_leading:
             self._log.stop_leading()
             return
         self._lead_voting()
@@ -253,7 +249,7 @@ class CellLeader:
     def _probe_leader(self) -> None:
         """As the standby, ask for the role once the leader is overdue while votes arrive."""
         leaders = self._presence.present_leaders
-        if leaders[1:] != [self._index] or self._is_leading or not self._store.fragments:
+        if leaders[1:] != [self._index] or self.is_leading or not self._store.fragments:
             return
         if self._get_committed()[1]:  # its replies may now wait behind the labels
             return
@@ -266,7 +262,7 @@ class CellLeader:
         """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
         report = self._last_progress
         now, timing = self._clock.now, self._timing
-        is_due = self._is_leading and self._is_stalled and now >= self._announce_time
+        is_due = self.is_leading and self._is_stalled and now >= self._announce_time
         if is_due and report and report != self._announced_progress:
             delay = timing.compute_ping_interval(now - self._voting_time)
             self._announce_time = now + delay - timing.ping_interval_seconds

@@ -14,7 +14,6 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
-    is_much_faster,
     is_replicated,
     is_worth_batching,
     iterate_delegates,
@@ -154,7 +153,7 @@ class Uploader:
             yield from itertools.islice(delegates, 2)
         elif is_small and self._is_voting_ending():
             # Fast holders have no capacity for every vote, but the round waits for the last ones.
-            members = self._layout.placement.registry.members
+            get_rate = self._layout.placement.get_rate
             nearest = itertools.islice(delegates, 2)
-            yield from (peer for peer in nearest if is_much_faster(members[peer], self._member))
+            yield from (peer for peer in nearest if get_rate(peer) >= 2 * get_rate(self._index))
         yield self._index

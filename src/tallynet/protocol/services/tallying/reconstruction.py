@@ -206,13 +206,13 @@ class FragmentReconstruction:
     def _list_queued_rebuilds(self) -> list[Rebuild]:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""
         pending = [rebuild for rebuild in self._rebuilds.values() if rebuild.is_pending]
-        vote_bytes = self._store.estimate_fragment_bytes(0, b"") * self._epoch.layout.slice_count
+        vote_bytes = self._store.estimate_fragment_bytes() * self._epoch.layout.slice_count
         return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
 
     def _iterate_sources(self, cell: Cell, voter: int, vote_id: VoteId) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
-        is_small = self._store.estimate_fragment_bytes(voter, vote_id) <= MAX_BATCHED_SLICE_BYTES
+        is_small = self._store.estimate_fragment_bytes((voter, vote_id)) <= MAX_BATCHED_SLICE_BYTES
         has_delegate = voter in get_delegates(epoch.layout, cell, epoch.height)
         delegates = iterate_delegates(epoch.layout, cell, epoch.height, voter)
         if not is_small:  # consecutive offsets spread the rebuilds evenly

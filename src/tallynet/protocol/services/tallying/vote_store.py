@@ -97,7 +97,7 @@ class VoteStore:
     @property
     def allows_hedges(self) -> bool:
         """Whether a round waits for these votes, and they are small enough to be fetched twice."""
-        fragment_bytes = self.estimate_fragment_bytes(0, b"")
+        fragment_bytes = self.estimate_fragment_bytes()
         is_current = self.epoch.height == self._history.height
         return is_current and is_replicated(fragment_bytes, self.epoch.layout.slice_count)
 
@@ -120,9 +120,9 @@ class VoteStore:
             candidates, current, wait_start if allows_hedges else None
         )
 
-    def estimate_fragment_bytes(self, voter: int, vote_id: VoteId) -> int:
+    def estimate_fragment_bytes(self, vote: tuple[int, VoteId] | None = None) -> int:
         """Return the size of a stored fragment of the vote, else of another vote, else 0."""
-        data_by_index = self.fragments.get((voter, vote_id)) or next(
+        data_by_index = (vote and self.fragments.get(vote)) or next(
             iter(self.fragments.values()), {}
         )
         return len(next(iter(data_by_index.values()), b""))
