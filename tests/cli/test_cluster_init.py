@@ -43,7 +43,8 @@ def test_options_reach_every_peer(tmp_path):
     options = (
         "--peers 2 --first-port 5000 --first-api-port 6000 --probes 9 --classes 3 "
         "--straggler-timeout 0.5 --quorum-percent 70 --cohort-minimum-percent 10 "
-        "--retained-rounds 5 --task-digest abc --averaged-probes 4 --holders-per-cell 8"
+        "--retained-rounds 5 --task-digest abc --averaged-probes 4 --holders-per-cell 8 "
+        "--target-participation-percent 85 --target-timeout 90"
     )
     run_command("cluster", "init", tmp_path / "new/cluster", *options.split())
     peer = load_peer_directory(tmp_path / "new/cluster/peers/0001")
@@ -54,6 +55,8 @@ def test_options_reach_every_peer(tmp_path):
         averaged_probe_count=4,
         straggler_timeout_seconds=0.5,
         quorum_percent=70,
+        target_participation_percent=85,
+        target_timeout_seconds=90,
         cohort_minimum_percent=10,
         retained_round_count=5,
         task_digest="abc",

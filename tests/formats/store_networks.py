@@ -5,8 +5,9 @@
 `cells` has several cells, cohorts, slow and outbound-only peers, expired and retained rounds, an
 abort, a join, a removal, and an open round with acknowledged votes. `text` has learners of each
 model, and a proposal that is accepted but that no disk records as decided. `sleep`, since format 3,
-has intermittent peers, of which one has joined, and an open round that waits for its target
-participation. The peers are killed, so their databases have a WAL. The keys protect nothing.
+has intermittent peers, of which one has joined, a target participation, and an open round with
+votes of stopped phones. The peers are killed, so their databases have a WAL. The keys protect
+nothing.
 """
 
 import contextlib
@@ -218,7 +219,7 @@ def run_sleeping_network(directory):
     run_command("cluster", "stop", joined_directory)
 
     acknowledgements = []
-    for round_number, phones in ((1, [3, 4, 5, 6, 9]), (2, [5, 6, 7, 8, 3]), (3, [4, 7, 9])):
+    for round_number, phones in ((1, [3, 4, 5, 6, 9]), (2, [5, 6, 7, 8, 3]), (3, [4, 9])):
         acknowledgements += network.submit_votes(round_number, servers)
         acknowledgements += [network.visit_peer(round_number, index) for index in phones]
     responses = collect_responses(network, 2)

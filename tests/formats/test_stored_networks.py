@@ -100,7 +100,7 @@ def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
         check_responses(network, answers)
         members = network.create_client(0).get_members().members
         assert [member.intermittent for member in members] == 3 * [False] + 7 * [True]
-        for index in (9, 3, 8):  # 9 has voted already; the quorum is 6, and the target 8
+        for index in (9, 3, 7, 8):  # 9 has voted already; the quorum is 6, and the target 8
             network.visit_peer(3, index)
 
         record = network.request_answer(0, "/v1/rounds/3")

@@ -81,6 +81,17 @@ def cluster() -> None:
     help="Share of the registered peers that a final round needs; at least 60.",
 )
 @click.option(
+    "--target-participation-percent",
+    default=DEFAULTS.target_participation_percent,
+    help="Share of the registered peers for whose votes a round with a quorum stays open.",
+)
+@click.option(
+    "--target-timeout",
+    "target_timeout_seconds",
+    default=DEFAULTS.target_timeout_seconds,
+    help="Seconds after the quorum at which a round stops waiting for the target.",
+)
+@click.option(
     "--cohort-minimum-percent",
     default=DEFAULTS.cohort_minimum_percent,
     help="Share of each cohort that a final round needs.",
