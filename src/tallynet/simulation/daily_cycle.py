@@ -3,6 +3,7 @@
 from tallynet.protocol.interface import VoteState
 from tallynet.simulation.node import Node, Process
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.violation import ViolationError
 
 MAX_VISIT_SECONDS = 30.0  # without an acknowledgement
 _SILENT_STOP_PROBABILITY = 0.3
@@ -37,7 +38,20 @@ class DailyCycle:
                 self._simulation.wipe_peer(node.index)
             node.start_process()
         if node.process is not None:
-            self._scheduler.call_later(MAX_VISIT_SECONDS, self._stop_process, node.process)
+            arguments = (node.process, self._simulation.last_final_round + 1)
+            self._scheduler.call_later(MAX_VISIT_SECONDS, self._end_long_visit, *arguments)
+
+    def _end_long_visit(self, process: Process, round_number: int) -> None:
+        """Only a fault, or a vote from before a wipe, may keep a visitor's vote pending."""
+        simulation = self._simulation
+        answers = simulation.clients[process.index].answer_times
+        is_answered = any((round_number, state.value) in answers for state in VoteState)
+        is_excused = process.node.disk_loss_count or not simulation.scenario.is_fault_free
+        is_open = round_number > simulation.last_final_round
+        if self.is_active and process.is_running and is_open and not (is_answered or is_excused):
+            detail = f"the vote of peer {process.index} has no answer after {MAX_VISIT_SECONDS} s"
+            raise ViolationError("fault_free", detail)
+        self._stop_process(process)
 
     def _handle_answer(self, process: Process, round_number: int, answer: str) -> None:
         is_open = round_number > self._simulation.last_final_round
