@@ -60,12 +60,15 @@ def test_round_becomes_final_with_one_phone_awake_at_a_time(tmp_path, free_ports
         for index in (1, 2):
             run_command("cluster", "start", directory, "--peer", index)
             submit_votes(create_clients(cluster.select_peers([index])), 1)
+            assert cluster.peers[index].create_client().get_status().intermittent
             run_command("cluster", "stop", directory, "--peer", index)
         client = cluster.peers[0].create_client()
 
         assert client.get_record(1, HANG_TIMEOUT_SECONDS).participants == [0, 1, 2]
         assert [m.intermittent for m in client.get_members().members] == [False] + 4 * [True]
-        assert "Peers: 4 asleep, 1 ready." in run_command("cluster", "status", directory)
+        output = run_command("cluster", "status", directory)
+        assert "Peers: 4 asleep, 1 ready." in output
+        assert "No action is needed: intermittent peers vote when they run." in output
         peers = json.loads(run_command("cluster", "status", directory, "--json"))["peers"]
         assert (peers[1]["state"], peers[1]["intermittent"]) == ("stopped", True)
     finally:

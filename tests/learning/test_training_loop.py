@@ -1,5 +1,6 @@
 """The loop against an in-memory peer whose failures a test controls."""
 
+import itertools
 import stat
 from dataclasses import replace
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ from tallynet.learning import Bridge, FeatureLearner, Task, TrainingLoop, traini
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.training_loop import LearnerError
 from tallynet.protocol.interface import RoundRecord
+from tallynet.protocol.records.progress import Progress
 
 TASK = Task(np.arange(20), class_count=20, probe_count=2, rotation_count=2)
 ARCHITECTURE = Architecture("model", row_count=1, row_width=1, initial_digest="a")
@@ -25,7 +27,9 @@ class InMemoryPeer:
     """A round's labels equal its number. `errors[name]` is raised first, one per call."""
 
     def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
-        settings = structs.asdict(task.create_settings()) | status_changes
+        counts = {"always_on_count": 10, "target_vote_count": 6, "progress": Progress(0, 6, 10, "")}
+        settings = structs.asdict(task.create_settings()) | counts | {"intermittent": False}
+        settings |= status_changes
         self.status = SimpleNamespace(
             peer=0, last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
         )
@@ -267,6 +271,36 @@ def test_vote_that_is_not_counted_is_logged(
     peer.errors["submit_vote"], peer.participants = [], [0]
     loop.run_round()
     assert [text.startswith(message) for text in caplog.messages] == [True]
+
+
+def test_missed_round_of_an_intermittent_peer_is_no_warning(checkpoint_path, caplog):
+    caplog.set_level("INFO")
+    peer = InMemoryPeer(last_final_round=1, intermittent=True)
+    peer.participants = [1, 2]
+    TrainingLoop(RecordingLearner(), TASK, peer, checkpoint_path).run_round()
+    assert [record.levelname for record in caplog.records] == ["INFO"]
+
+
+@pytest.mark.parametrize(
+    ("status_changes", "timeout_seconds", "expected_seconds"),
+    [
+        ({}, None, 3_600),
+        ({"always_on_count": 2}, None, 604_800),
+        ({"target_vote_count": 8}, None, 604_800),
+        ({"always_on_count": 2}, 60, 60),
+    ],
+)
+def test_default_timeout_outlasts_a_round_of_hours(
+    checkpoint_path, monkeypatch, status_changes, timeout_seconds, expected_seconds
+):
+    peer, times = InMemoryPeer(**status_changes), itertools.count(step=3_600)
+    peer.errors["get_labels"] = [api.NotFinalError(404, "not_final", "")] * 200
+    clock = SimpleNamespace(monotonic=lambda: next(times), sleep=lambda _: None)
+    monkeypatch.setattr(training_loop, "time", clock)
+    learner = RecordingLearner()
+    loop = TrainingLoop(learner, TASK, peer, checkpoint_path, timeout_seconds=timeout_seconds)
+    with pytest.raises(OperatorError, match=f"no labels after {expected_seconds} s"):
+        loop.run_round()
 
 
 def test_loop_waits_for_its_peer_to_start(checkpoint_path):

@@ -33,7 +33,7 @@ from tallynet.learning.learner import State
 from tallynet.learning.task import Task
 from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
-from tallynet.learning.training_loop import DEFAULT_TIMEOUT_SECONDS, RoundOutcome, TrainingLoop
+from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
 from tallynet.runtime.directory import CONFIG_NAME
 from tallynet.runtime.files import lock_exclusively, replace_file
@@ -185,7 +185,7 @@ def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> 
 @click.option(
     "--timeout",
     type=SECONDS,
-    default=DEFAULT_TIMEOUT_SECONDS,
+    show_default="3600; 7 days with intermittent peers or a participation target",
     help="Longest wait for the peer, and for a round's labels.",
 )
 def train_model(
@@ -196,7 +196,7 @@ def train_model(
     last_round: int,
     model_name: str,
     votes_on_every_probe: bool,
-    timeout: float,
+    timeout: float | None,
 ) -> None:
     """Vote and learn through the peer of PEER_DIRECTORY. New text is read in every round."""
     logging.basicConfig(level=logging.INFO, format="%(message)s")

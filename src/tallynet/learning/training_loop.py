@@ -25,6 +25,7 @@ from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
 DEFAULT_TIMEOUT_SECONDS = 3600.0
+LONG_ROUND_TIMEOUT_SECONDS = 7 * 86_400.0
 REQUEST_TIMEOUT_SECONDS = 30.0
 RETRY_DELAY_SECONDS = 0.5
 MAXIMUM_CATCH_UP_ROUND_COUNT = 200  # bounds the labels in memory
@@ -61,8 +62,9 @@ class _Vote(NamedTuple):
 class TrainingLoop:
     """Resumes from `checkpoint_path` if that file exists.
 
-    `timeout_seconds` limits each wait for the peer, also for its start. `report_acknowledgement`
-    may be called more than once per round.
+    `timeout_seconds` limits each wait for the peer, also for its start. The default is one hour;
+    where rounds wait for intermittent peers or a participation target, a round may take 7 days.
+    `report_acknowledgement` may be called more than once per round.
     """
 
     def __init__(
@@ -72,7 +74,7 @@ class TrainingLoop:
         client: api.Client,
         checkpoint_path: str | Path,
         *,
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        timeout_seconds: float | None = None,
         report_acknowledgement: Callable[[api.Acknowledgement], None] = lambda _: None,
     ) -> None:
         self._learner = learner
@@ -80,13 +82,17 @@ class TrainingLoop:
         self._task = task
         self._client = client
         self._checkpoint_path = Path(checkpoint_path)
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds = (
+            DEFAULT_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds
+        )
         self._report_acknowledgement = report_acknowledgement
         self._vote: _Vote | None = None
         self._recent_labels: dict[int, RoundLabels] = {}  # with the probes of the bridge
 
         status = self._status = self._retry_request("the peer has no status", client.get_status)
         _check_task(task, status)
+        if timeout_seconds is None and _has_long_rounds(status):
+            self._timeout_seconds = LONG_ROUND_TIMEOUT_SECONDS
         self._mergeable = _select_mergeable(learner, task)
         task_digest, network_digest = status.task_digest, status.genesis_digest
         if self._checkpoint_path.exists():
@@ -235,15 +241,19 @@ class TrainingLoop:
     def _check_participation(self, round_numbers: range, last_record: RoundRecord) -> None:
         if self._status.peer in last_record.participants:
             return
+        # A round does not wait for an intermittent peer that is offline.
+        level = logging.INFO if self._status.intermittent else logging.WARNING
         if self._vote is not None and self._vote.round == last_record.round:
-            _logger.warning(
+            _logger.log(
+                level,
                 "round %d became final without this peer's vote, which took %.1f s to compute; "
                 "a round waits only for the network's straggler timeout",
                 last_record.round,
                 self._vote.compute_seconds,
             )
         else:
-            _logger.warning(
+            _logger.log(
+                level,
                 "round %d was final before this learner could vote in it; rounds to distill: %d",
                 last_record.round,
                 len(round_numbers),
@@ -312,6 +322,10 @@ def _adapt_learner(
     if isinstance(learner, FeatureLearner):
         learner.check_task(task, has_checkpoint)
     return _FixedProbeSteps(learner, task)
+
+
+def _has_long_rounds(status: api.PeerStatus) -> bool:
+    return min(status.always_on_count, status.progress.quorum) < status.target_vote_count
 
 
 def _check_task(task: BaseTask, status: api.PeerStatus) -> None:

@@ -423,8 +423,8 @@ class Transport:
         link.link_id = self._generate_link_id()
         self._answer_deferred(link)
         self._advance_link(link)
-        self.counters.failures += 1
-        if reason != _UNDIALABLE:  # the normal state of an outbound-only peer that is elsewhere
+        if reason != _UNDIALABLE:  # the normal state of an outbound-only or intermittent peer
+            self.counters.failures += 1
             log_info("connection_failed", remote=link.peer, reason=reason)
         self._start_warm_up_dials()
         self._report_failure(link.peer, is_refused)

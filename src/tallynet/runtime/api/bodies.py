@@ -25,6 +25,7 @@ class PeerStatus(Status, frozen=True):
     storage_error: str | None  # why the peer cannot write to its disk
     minimum_label_votes: int = 1
     target_timeout_seconds: float = 0.0
+    intermittent: bool = False  # this peer
     remedy: str = ""  # what an operator can do about `cause`
     key_sequence: int = 0  # of the last key order that the network has applied
 

@@ -83,6 +83,7 @@ class Routes:
         return build_json_response(
             PeerStatus(
                 **msgspec.structs.asdict(status),
+                intermittent=self._driver.directory.config.member.is_intermittent,
                 key_sequence=self._peer.keyring.sequence,
                 remedy=REMEDIES.get(status.cause, ""),
                 probe_count=self._settings.probe_count,
