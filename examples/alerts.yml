@@ -23,15 +23,26 @@ groups:
           remedy: Remove the peers of `tallynet membership list --absent-rounds N` while a quorum is left.
 
       - alert: TallynetRoundStalled
-        # Set `for` well above the usual duration of a round, which is hours with intermittent peers.
+        # Set `for` well above the usual duration of a round.
         expr: >-
           max by (job) (tallynet_votes) > 0
           and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1h)
+          unless max by (job) (tallynet_cause{cause="waiting_for_intermittent_peers"}) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: A round has votes, but none has become final for hours.
           remedy: "`tallynet dashboard` lists the peers and cohorts that have not voted."
+
+      - alert: TallynetIntermittentPeersAbsent
+        # A round that waits for intermittent peers takes hours, but less than a day.
+        expr: >-
+          max by (job) (tallynet_cause{cause="waiting_for_intermittent_peers"}) == 1
+          and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1d)
+        labels: {severity: warning}
+        annotations:
+          summary: A round has waited for intermittent peers for a day.
+          remedy: Check that they reach the always-on peers, and remove the devices that are gone.
 
       - alert: TallynetAbortsRepeated
         # Joins and removals abort an attempt too, so only aborts without a final round count.

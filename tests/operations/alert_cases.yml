@@ -26,9 +26,14 @@ tests:
       - {series: 'tallynet_quorum{job="tallynet-intermittent"}', values: 120x150}
       - {series: 'tallynet_registered_peers{job="tallynet-intermittent"}', values: 200x150}
       - {series: 'tallynet_always_on_peers{job="tallynet-intermittent"}', values: 20x150}
-      - {series: 'tallynet_cause{job="tallynet-intermittent",cause="waiting_for_intermittent_peers"}', values: 1x150}
+      - {series: 'tallynet_cause{job="tallynet-intermittent",cause="waiting_for_intermittent_peers"}', values: 1x1500}
+      - {series: 'tallynet_votes{job="tallynet-intermittent"}', values: 50x1500}
+      - {series: 'tallynet_final_rounds_total{job="tallynet-intermittent"}', values: 7x1500}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 150m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="TallynetIntermittentPeersAbsent"}', value: 1}]
 
   - name: every fault
     interval: 1m
