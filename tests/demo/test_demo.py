@@ -99,6 +99,15 @@ def test_phones_resume_after_faults_and_the_audits_pass(
     assert [summary["participant_count"] for summary in report["rounds"][:2]] == [3, 3]
 
 
+def test_rounds_finish_while_most_phones_sleep(start_demo, tmp_path):
+    report = read_report(start_demo("--peers 4 --rounds 2 --sleeping"), tmp_path)
+    assert (report["sleep"]["intermittent_count"], report["sleep"]["awake_limit"]) == (3, 1)
+    # At most 2 of the 4 peers ran at once, and each round has its quorum of 3 votes.
+    assert [summary["participant_count"] >= 3 for summary in report["rounds"]] == [True] * 2
+    assert report["sleep"]["visit_count"] > 3
+    assert "3 phones slept" in (tmp_path / "tallynet-demo/report.html").read_text()
+
+
 def test_interruption_stops_every_process(start_demo, stop_signal):
     process = start_demo("--peers 1 --rounds 100")
     children = wait_for_children(process, 2)
@@ -130,6 +139,8 @@ def test_failure_of_one_process_stops_all_and_names_it(start_demo, tmp_path, pos
         ("--rounds 2 --kill-in-round 3", "--kill-in-round is 3; expected 1 to 2"),
         ("--peers 3 --kill-in-round 1", "--kill-in-round needs --peers 4 or more"),
         ("--kill-in-round 2 --partition-in-round 2", "round 2 has two faults"),
+        ("--sleeping --kill-in-round 1", "--sleeping excludes --kill-in-round"),
+        ("--sleeping --peers 1", "--sleeping needs --peers 2 or more"),
         ("--peers 0", "0 is not in the range"),
     ],
 )

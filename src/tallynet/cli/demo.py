@@ -42,6 +42,12 @@ MINIMUM_LEARNING_PEER_COUNT = 8  # the eighth phone is the third of the largest 
     type=click.IntRange(min=1),
     help="Cut off 30% of the phones during this round, heal the network after it, and audit it.",
 )
+@click.option(
+    "--sleeping",
+    "is_sleeping",
+    is_flag=True,
+    help="75% of the phones sleep, and wake in turn to learn and vote.",
+)
 def run_demo_command(
     peer_count: int,
     round_count: int,
@@ -51,6 +57,7 @@ def run_demo_command(
     rotation_percent: int,
     kill_round: int | None,
     partition_round: int | None,
+    is_sleeping: bool,
 ) -> None:
     """Train next-word models on synthetic text with real peer processes, and write a report."""
     # Matplotlib is slow to import, and `tallynet --help` imports this module.
@@ -64,6 +71,7 @@ def run_demo_command(
         votes_on_every_probe=votes_on_every_probe,
         kill_round=kill_round,
         partition_round=partition_round,
+        is_sleeping=is_sleeping,
     )
     _check_faults(scenario)
     if peer_count < MINIMUM_LEARNING_PEER_COUNT:
@@ -93,6 +101,10 @@ def run_demo_command(
 def _check_faults(scenario: Scenario) -> None:
     if scenario.kill_round is not None and scenario.kill_round == scenario.partition_round:
         raise click.UsageError(f"round {scenario.kill_round} has two faults; expected at most one.")
+    if scenario.is_sleeping and scenario.faults:
+        raise click.UsageError("--sleeping excludes --kill-in-round and --partition-in-round.")
+    if scenario.is_sleeping and not scenario.select_intermittent_indices():
+        raise click.UsageError("--sleeping needs --peers 2 or more.")
     for round_number, kind in scenario.faults.items():
         option, round_count = f"--{kind}-in-round", scenario.round_count
         if round_number > round_count:
@@ -106,6 +118,8 @@ def _print_summary(report: Report) -> None:
     for method, accuracy in report.accuracy.items():
         table.add_row(method.replace("_", " "), *(f"{value:.1%}" for value in accuracy.values()))
     Console().print(table)
+    if report.sleep is not None:
+        click.echo(report.sleep.format_description())
     for fault in report.faults:
         click.echo(f"{fault.format_description()} tallynet audit:")
         click.echo(fault.audit_output, nl=False)

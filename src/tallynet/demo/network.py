@@ -28,6 +28,7 @@ def create_network(directory: Path, scenario: Scenario, task: Task) -> tuple[Clu
     """Return the cluster, and the proxies that it needs: none unless there is a partition."""
     has_partition = scenario.partition_round is not None
     minority = scenario.select_faulty_indices() if has_partition else []
+    intermittent_indices = set(scenario.select_intermittent_indices())
     ports = find_free_ports(3 * scenario.peer_count)
     roster = [
         RosterEntry(
@@ -35,6 +36,8 @@ def create_network(directory: Path, scenario: Scenario, task: Task) -> tuple[Clu
             port=ports.pop(),
             api_port=ports.pop(),
             cohort=LANGUAGE_NAMES[assign_language(index)],
+            outbound_only=index in intermittent_indices,
+            intermittent=index in intermittent_indices,
         )
         for index in range(scenario.peer_count)
     ]

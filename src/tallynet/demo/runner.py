@@ -21,7 +21,7 @@ from tallynet.demo.supervisor import Supervisor
 from tallynet.errors import OperatorError
 from tallynet.learning.evaluation import generate_global_test
 from tallynet.learning.synthetic import SyntheticCorpus
-from tallynet.report.results import FaultSummary, Report
+from tallynet.report.results import FaultSummary, Report, SleepSummary
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.signals import interrupt_on_termination
 
@@ -61,6 +61,11 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
                 for number in sorted(scenario.faults)
             ]
     rounds, language_accuracy = summarize_rounds(scenario, records, supervisor.completions)
+    sleep = SleepSummary(
+        intermittent_count=len(scenario.select_intermittent_indices()),
+        awake_limit=supervisor.visits.awake_limit,
+        visit_count=supervisor.visits.visit_count,
+    )
     return Report(
         peer_count=peer_count,
         probe_count=task.probe_count,
@@ -73,6 +78,7 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
         language_accuracy=language_accuracy,
         traffic=traffic,
         faults=faults,
+        sleep=sleep if scenario.is_sleeping else None,
     )
 
 

@@ -3,6 +3,8 @@
 It paces only the rounds with a fault. Such a round starts once all phones have completed the
 previous one, and one faulty phone withholds its vote until the fault is injected. The round waits
 for that phone's reachable peer, so it cannot become final before the fault.
+
+In a sleeping fleet it stops and starts the peers of the intermittent phones. Their learners wait.
 """
 
 import contextlib
@@ -21,6 +23,7 @@ from tallynet.demo.learners import LearnerProcesses
 from tallynet.demo.proxy import Proxies
 from tallynet.demo.scenario import Scenario
 from tallynet.demo.traffic import TrafficMeter
+from tallynet.demo.visits import VisitSchedule
 from tallynet.errors import OperatorError
 
 POLL_INTERVAL_SECONDS = 1.0
@@ -33,6 +36,7 @@ class Supervisor:
         self.completions: defaultdict[int, dict[int, RoundCompleted]] = defaultdict(dict)
         self.acknowledgements: defaultdict[int, set[Acknowledgement]] = defaultdict(set)
         self.traffic = TrafficMeter(cluster)
+        self.visits = VisitSchedule(scenario)
         self._scenario = scenario
         self._cluster = cluster
         self._proxies = proxies
@@ -44,9 +48,11 @@ class Supervisor:
     def run_rounds(self, report_progress: Callable[[int], None]) -> None:
         """Return once every phone has completed every round. Report the number of completions."""
         with contextlib.closing(self._learners):
+            self._stop_peers(self._scenario.select_intermittent_indices())
             self._learners.start_learners(range(self._scenario.peer_count))
             self._start_round(1)
             while self._learners.is_running:
+                self._start_peers(self.visits.start_visits(), wait_until_ready=False)
                 try:
                     self._events += self._learners.read_events(POLL_INTERVAL_SECONDS)
                 except OperatorError:
@@ -59,6 +65,8 @@ class Supervisor:
                 report_progress(sum(map(len, self.completions.values())))
 
     def _handle_event(self, event: Event) -> None:
+        if (index := self.visits.handle_event(event)) is not None:
+            self._stop_peers([index])
         if isinstance(event, VoteAcknowledged):
             round_number = event.acknowledgement.round
             if not self.acknowledgements[round_number]:
@@ -95,16 +103,23 @@ class Supervisor:
 
     def _kill_phones(self) -> None:
         self._events += self._learners.kill_learners(self._faulty_indices)
-        self.traffic.record_before_restart(self._cluster.select_peers(self._faulty_indices))
-        processes = [self._peer_processes.pop(index) for index in self._faulty_indices]
-        for process in processes:
+        self._stop_peers(self._faulty_indices, should_kill=True)
+
+    def _restart_phones(self, round_number: int) -> None:
+        self._start_peers(self._faulty_indices, wait_until_ready=True)
+        self._learners.start_learners(self._faulty_indices, last_fault_round=round_number)
+
+    def _stop_peers(self, indices: list[int], should_kill: bool = False) -> None:
+        self.traffic.record_before_restart(self._cluster.select_peers(indices))
+        processes = [self._peer_processes.pop(index) for index in indices]
+        for process in processes if should_kill else ():
             process.kill()
         stop_processes(processes, STOP_TIMEOUT_SECONDS)
 
-    def _restart_phones(self, round_number: int) -> None:
-        start_cluster(self._cluster.select_peers(self._faulty_indices))
-        self._peer_processes = dict(find_peer_processes(self._cluster)) | self._peer_processes
-        self._learners.start_learners(self._faulty_indices, last_fault_round=round_number)
+    def _start_peers(self, indices: list[int], wait_until_ready: bool) -> None:
+        if indices:
+            start_cluster(self._cluster.select_peers(indices), wait_until_ready=wait_until_ready)
+            self._peer_processes = dict(find_peer_processes(self._cluster)) | self._peer_processes
 
     def _check_minority(self, round_number: int) -> None:
         for peer in self._cluster.select_peers(self._faulty_indices).peers:

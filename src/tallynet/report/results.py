@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from tallynet.formatting import format_count
+
 Method = Literal["local_only", "voting", "centralized"]
 FaultKind = Literal["kill", "partition"]
 # Held-out top-1 fractions by method, then by test or by language.
@@ -47,6 +49,20 @@ class FaultSummary(Struct, frozen=True, kw_only=True):
         )
 
 
+class SleepSummary(Struct, frozen=True, kw_only=True):
+    intermittent_count: int
+    awake_limit: int  # of the intermittent phones
+    visit_count: int
+
+    def format_description(self) -> str:
+        return (
+            f"{format_count(self.intermittent_count, 'phone')} slept, with no peer process. They "
+            f"woke {self.visit_count} times in all, at most {self.awake_limit} at a time, to learn "
+            "from the rounds that they had missed, vote, and sleep again once the vote was "
+            "acknowledged. The other devices stayed on, and kept the votes."
+        )
+
+
 class Report(Struct, frozen=True, kw_only=True):
     peer_count: int
     probe_count: int
@@ -59,3 +75,4 @@ class Report(Struct, frozen=True, kw_only=True):
     language_accuracy: Accuracies  # after the last round
     traffic: list[PeerTraffic]
     faults: list[FaultSummary]
+    sleep: SleepSummary | None
