@@ -102,6 +102,6 @@ real run of 4,000 peers with 60% outbound-only and 30% killed.
 
 Calling the first two *unsuspected* candidates would shorten that. It was rejected: after a silent loss of both, idle voters
 notice nothing, and the third leader cannot tell that case from a reset, so it would drop their votes. Watching the
-leaders would undo the idle phone's savings.
+leaders would undo the idle phone's savings. scale-decision.md tells the two cases apart.
 
 second-failures.md continues from here, and recovery.md covers mass dropouts and partitions.

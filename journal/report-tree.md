@@ -58,6 +58,5 @@ at 12,000. It also sent each cell a request every 2 s, and got an answer to each
 **What failed.** A peer that served two nodes of one level was sent one refusal for the cells of both, and closed
 the connection for an invalid address. Messages to reporters are now split by group.
 
-**What remains.** Membership changes go straight to the proposer: a contact's request withdraws every join that
-it does not list, and a merged request would need that rule at each level. A forwarder that was left for another
+**What remains.** A forwarder that was left for another
 can send one stale state up to 2 s later; the cell's next retransmission corrects it.

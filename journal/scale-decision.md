@@ -26,7 +26,7 @@ ping after 0.3 to 1 s. Most causes below follow from that.
 | **Hedges feed the saturation.** The hedge timeout was 0.25 s, from the round trips of the calm part of a round. | At least 6 times the process's own recent timer lag, up to 1 s | see below | |
 | Every count probes its consumers, 11 at 12,000 peers | Only up to 3 consumers, that is, 9 cells | see below | |
 | A peer passed `Decided` on only after applying it | It announces first, and applies in the next check | 102 ms for each level of the tree, at 4,000 | not isolated |
-| The first peers began their handshakes 1 s after the decision, while the last still waited for the labels | The warm-up waits twice as long as the proposal took; retries of the uplink meter wait once as long | first labels to p99, round 1 of 12,000: see below | |
+| The first peers began their handshakes 1 s after the decision, while the last still waited for the labels | The warm-up waits twice as long as the proposal took; retries of the uplink meter wait once as long | p50 to p99 in round 1 of 12,000: 1.8 s | 0.5 s, with the rows above and below |
 | Applying a rebalance builds the placement, the task stages and the delegates | Radix sorts; a cached hash order; stages and delegates on first use | 20 ms of CPU at 40,000 (one process) | 11 ms with the sorts and caches (alone); the other 5 ms moved to the warm-up |
 | The delegates' cache kept 8 placements | Weak keys | one peer of 40,000: 13.7 MB above its imports after 4 rebalances, and growing by 1 MB each | 11.4 MB, constant (alone) |
 | The proposer was also a relay and a standby, and sent the first labels to 31 peers | Proposers are the fastest workers that do not relay | `live_fleet` round 1, simulated, 1,000 peers: 5.35 s | 4.52 s (alone) |
@@ -34,8 +34,8 @@ ping after 0.3 to 1 s. Most causes below follow from that.
 | Four corrected uplinks among 4,000 peers rebalanced every second round | Higher rates wait until their share times the placement's age is 5% | 281 ms of CPU in such a round, and 47 more connections a peer | 212 ms in a round without one |
 | A third of the holders got all uplink samples | Only fast holders need fast targets | worst download at start-up: 16.2 V at 12,000 | 6.1 V |
 | Each forwarder sent a bitmap of 512 bytes every 2 s | A node gets two such reports in 2 s, and one when a group reaches its share of the quorum | 42 KB a round at 40,000 | 16 KB (calculated; there is no change up to 64 cells) |
-| Only connections that were idle for 2 s were closed | Above 480, at once | 893 at 40,000 after a heal | at most 480 at 4,000 and 12,000 |
-| A cell that had lost its connected leaders waited for the straggler timeout | See below | 27 s at 4,000, 60% outbound-only, 30% killed | 1.25 s |
+| Only connections that were idle for 2 s were closed | Above 480, at once | 893 at 40,000 after a heal | 487 at the end of that round, at 12,000. Open files still peak at 943. |
+| A cell that had lost its connected leaders waited for the straggler timeout | See below | 27.7 s at 12,000, 60% outbound-only, 30% killed | 1.5 s, with the third connected leader; machines began up to 5.5 s apart |
 
 ## Hedges under load
 
@@ -68,8 +68,40 @@ candidates that are neither absent in the leader's view nor refusing. A timeout 
 The straggler timeout remains if all three fall silent at once. One case is worse than before: if all three are lost and one's machine
 reboots without its peer, it refuses although it reset nobody. The cell can then close without an idle voter, whose vote was not acknowledged.
 
+## Result
+
+Six runs of `a2a6ec0` without the trace, all exact and without an abort. docs/sizing.md has the table. The targets are for 40,000 peers,
+and no run of that size was repeated. After a slash, 60% are outbound-only.
+
+| figure | target | at 12,000 | |
+| --- | --- | --- | --- |
+| round 1 | 3 s | 3.4 / 3.7 s; it was 6.0 / 4.0 | missed |
+| later rounds, against 1,000 peers | 2 × | 2.2 s, 1.7 × / 1.6 s, 1.5 ×; it was 3.0 / 1.6 s. Another round took 1.5 s, but machines began it 1.3 s apart. | met |
+| dropouts | 1.5 s more | 2.6 / 1.9 s more | missed |
+| 30% killed | 15 s | 2.7 / 1.5 s, and at most 5.5 s more for the skew | met |
+| heal | 15 s | 21 / 19 s; it was 12.6 in `e0aef28`. 12 to 13 s at 1,000 and 4,000. | missed |
+| mean upload, against 1,000 | 1.25 × | 1.08 / 1.03 × | met |
+| worst peer, without mass faults | 10 V | 6.0 / 9.6 V | met |
+| the same at start-up; in round 1 | 12 V | 5.4 / 6.6 V; 12.2 / 28.7 V | round 1 missed |
+| the same after the heal; with 30% killed | 10 V | 11.2 / 38.8 V; 6.0 / 14.5 V | missed |
+| the proposer in calm rounds, against 4,000 | 1.5 × | up 1.1 / 0.9 ×; down 1.3 / 1.0 ×. In rounds with faults, down 1.1 to 2.2 ×. | met in calm rounds |
+| mean PSS | 45 MB | 46.0 / 44.9 MB at the end; 41.9 at 1,000 | missed by 1 MB |
+| connections | 512 | at most 487 at the end of a round; 943 / 1,222 open files during the heal | missed |
+
+**The longer hedge timeout has a price.** A dropout round took 1.3 to 1.9 s at 1,000 peers, and now takes 3.4 s; the last vote is acknowledged after
+0.65 s. In the simulator, a lost COUNT executor whose standby does not step in costs three hedge timeouts in a row: the proposer waits before it
+requests the root, the GATHER task before it requests its inputs, and the MERGE task probes. Only the last one starts redundant work, so the first two
+could use the timeout without the lag. That is the next change to try; the cause is not confirmed on real processes.
+
+The heal was traced only on `f1329db`: 22 s, with the machines saturated throughout, 335 changes of leader in 94 cells, and 3 million pings.
+The open files are probably dials and handshakes in progress, which the limit does not count.
+
+In two of four simulated first rounds with late dropouts, about 1% of the peers fetched the labels themselves, 6 s late, during the handshakes of the warm-up.
+
 ## What failed
 
+- **Closing connections at once above 480** made a leader with 1,000 outbound-only voters close and redial its holders for each batch: 24 V of
+  handshakes, and 8.0 s (simulated, 2,000 peers, 90% outbound-only). 40% of a limit is now reserved for peers that can be dialled.
 - **Reversing the last workers** to get a fast proposer moved roles in small networks with equal links, and five directed tests failed.
   One showed a livelock that the old layout had hidden, with a leader that reaches only its backup. A stable sort changes nothing for equal links.
 - **Announcing in `collect_effects`** met a driver that skips that call if nothing has changed. Until `ad507c0`, a

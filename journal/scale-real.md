@@ -8,7 +8,7 @@ The simulator had exact link hints, a core for each peer and simultaneous votes,
 
 All runs are of `large_fleet` on virtual AMD EPYC machines, whose speed varies by up to a factor of 2. **Each figure is
 from one run**, and changes landed in groups, so a gain is that of one change only where it says so. V is 93,750 bytes.
-docs/sizing.md has the final figures, and benchmarks/results/scale.jsonl their rounds.
+benchmarks/results/scale.jsonl has the rounds at 40,000 peers. [scale-decision.md](scale-decision.md) continues from here.
 
 ## Causes and gains
 
