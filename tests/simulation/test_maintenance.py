@@ -2,10 +2,11 @@
 
 import pytest
 
+from tallynet.consensus.messages import Ballot, Log, Prepare
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.cell_log import CellRequest
+from tallynet.protocol.messages.cell_log import CellLogReply, CellRequest
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.scenario import build_member
@@ -14,6 +15,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    deliver_message,
     get_status,
     join_peers,
     list_abort_reasons,
@@ -104,6 +106,27 @@ def test_restored_holder_does_not_recover_from_holders_without_the_admission(is_
 
     assert list_abort_reasons(simulation) == ["cell 0 has too few reachable holders to commit"]
     assert first in final_round.counted
+
+
+def test_restored_holder_that_has_promised_a_later_ballot_gets_the_log_from_an_idle_leader():
+    simulation = start_network(5, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    leader, standby, holder, *_ = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    backup = simulation.nodes[holder].storage.copy_contents()
+    admit_votes(simulation, [leader])
+    simulation.scheduler.advance_time(5)
+    simulation.stop_peers([holder])
+    simulation.nodes[holder].replace_storage(backup)
+    simulation.start_peers([holder])
+    process = simulation.nodes[holder].process
+    simulation.network.lost_types = {CellLogReply, CellRequest}
+    simulation.wait_until(lambda: process.peer.is_ready, TIMEOUT_SECONDS, "the start")
+    # The standby has led for a moment, and only this holder has its Prepare.
+    prepare = Prepare(Ballot(9, standby, 0), Log().version)
+    deliver_message(simulation, standby, holder, CellRequest(epoch.height, prepare))
+    simulation.network.lost_types = set()
+
+    wait_for_repair(simulation, holder)
 
 
 def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn():

@@ -139,6 +139,8 @@ class CellReplicator:
 
     def _repeat_request(self, leader: Leader, holder: int) -> None:
         length = self._lengths.get(holder)
+        if length and length == len(leader.entries) and not self._has_been_sent(holder, length):
+            length = self._lengths[holder] = length - 1  # it may have restarted with an old log
         if length == len(leader.entries) or not self._detector.watch_peer(holder):
             return
         if self._retries.should_transmit((holder, bool(leader.entries)), holder):
