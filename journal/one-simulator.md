@@ -71,3 +71,16 @@ Bugs 1 to 3, 12562 and 1010810 were not reverted.
 A seeded bug is still a replacement in a function's source, so that shipped code has no switch for it. A name that the function
 no longer has matches any name, and a test renames each one. Rejected: pinning the seed that catches a bug, which the next
 change of the protocol would undo.
+
+## Intermittent peers
+
+Three seeds in ten keep 1 to 5 peers, or half, always on. The others start once in a day of 20 or 60 s, perhaps with an empty disk, and stop soon
+after their acknowledgement, or after 30 s. A second generator draws that, so the other seeds did not change. All faults apply on top.
+The checks take the acceptors from the members' flags and not from `Registry.acceptors`, so a seeded bug that omits one is caught.
+
+Such a peer's disk has no bound, because it accepts nothing; the check `role` holds it to that. In 18 sampled seeds, 12 to 77% of these
+peers were online on average, which is more than in a real fleet: a visit is long beside so short a day.
+
+A round without faults that has been open for 15 minutes cost a running peer 955 messages an hour in the median of 274 seeds, and at most 2,344. The budget
+is 3,000. The highest figures are of cells with fewer than three always-on voters. Intermittent peers are then among the first three leader candidates, so
+they keep pinging each other, although no such ping can be sent. That costs wake-ups and no bytes, and was left.

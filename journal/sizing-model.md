@@ -79,6 +79,13 @@ The simulator ran the protocol of `b31c2cf`; the real runs are of commits up to 
 | `mass_dropout` | **11, 17**, 6.5 | **19, 26**, 6.9 (overloaded emulator) | means 4.2, 7.3, **5.1** | 4.5, 6.9, **3.6** |
 | the same, silent | 27, 34, **22** | 26, 39, **9** | means 4.4, 7.4, **4.9** | 4.5, 7.5, **3.6** |
 
+**A blind check.** These were simulated on `db5756a`, before the real runs of `a2a6ec0`, with the same options. One figure of six misses 25%.
+
+| peers | simulated p99 s, rounds 1 to 3 | real | error |
+| --- | --- | --- | --- |
+| 1,000 | 1.58, 1.14, 1.13 | 2.17, 1.38, 1.22 | **−27%**, −17%, −7% |
+| 4,000 | 2.02, 1.55, 1.31 | 2.26, 1.77, 1.54 | −11%, −12%, −15% |
+
 Gains by themselves, in later rounds at 1,000 peers: 0.37 s at first; 0.65 s with shared cores and a first estimate of the
 runtime's costs; 0.94 to 1.18 s with the cache term and a scale of 1.25; then 1.4 s with the measured constants and unequal machines.
 

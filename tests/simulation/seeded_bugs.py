@@ -9,6 +9,7 @@ from tallynet.consensus.quorum import QuorumRule
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.records.cell_log import CellState
 from tallynet.protocol.records.registry import Registry
@@ -294,6 +295,11 @@ SEEDED_BUGS = {
             )
         ],
         is_small_and_calm,
+    ),
+    "pings_of_a_long_round_never_slow_down": SeededBug(
+        {"quiet_round"},
+        [Patch(Timing.compute_ping_interval, "PING_BACKOFF_SHARE * wait_seconds", "0")],
+        lambda scenario: has_three_acceptors_and_sleep(scenario) and scenario.is_fault_free,
     ),
     "requests_are_never_repeated": SeededBug(
         {"liveness"},

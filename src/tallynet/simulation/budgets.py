@@ -14,6 +14,9 @@ from tallynet.simulation.violation import ViolationError
 MESSAGES_PER_SECOND = 12
 BYTES_PER_SECOND = 2_500
 VOTES_PER_ROUND = 25  # the same for each round, in the bytes of uncompressed votes
+# The mean of the running peers in a round that has long been waiting for votes.
+QUIET_MESSAGES_PER_HOUR = 3_000
+_QUIET_SECONDS = 120
 # Added to the peer count and the duration, for the fixed costs of small networks and short phases.
 _EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
 
@@ -45,3 +48,12 @@ def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[
         if value > limit:
             detail = f"{subject} has {value} {unit} in {seconds:.0f} s; the limit is {limit:.0f}"
             raise ViolationError("budget", detail)
+
+
+def check_quiet_round(simulation: Simulation) -> None:
+    simulation.reset_counters()
+    simulation.scheduler.advance_time(_QUIET_SECONDS)
+    peer_hours = len(simulation.list_processes()) * _QUIET_SECONDS / 3_600
+    if (rate := simulation.network.message_counts.total() / peer_hours) > QUIET_MESSAGES_PER_HOUR:
+        detail = f"peers send {rate:.0f} messages an hour; the limit is {QUIET_MESSAGES_PER_HOUR}"
+        raise ViolationError("quiet_round", detail)

@@ -7,7 +7,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
-from tallynet.simulation.budgets import enforce_budgets
+from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.maintenance import Maintenance
@@ -24,6 +24,7 @@ READ_TIMEOUT_SECONDS = 60.0
 MAX_ABORT_COUNT = 8  # in each phase after the last fault; joins, removals and wipes each cause one
 _UNCHECKED_RECOVERY_SECONDS = 30.0
 _TALLY_READ_COUNT = 3
+_BACKOFF_SECONDS = 900.0  # after which the pings and retries of a wait have their longest intervals
 
 
 class Phases:
@@ -50,6 +51,8 @@ class Phases:
         elif self._scenario.is_fault_free:
             self._run_phase(self._run_without_faults, max_abort_count=0)
             self._run_phase(self._run_recovery_phase, max_abort_count=0)
+            if self._scenario.sleep.day_seconds:
+                self._run_quiet_phase()
         elif self._scenario.disk_model is DiskModel.UNLIMITED_WIPES:
             self._run_phase(self._run_safety_phase, max_abort_count=math.inf)
             simulation.start_peers(simulation.nodes)
@@ -80,6 +83,17 @@ class Phases:
         self._traffic.stop_random_requests()
         if simulation.count_marks()[Mark.MESSAGE_REFUSED]:
             raise ViolationError("fault_free", "a peer has refused a message for its sender's role")
+
+    def _run_quiet_phase(self) -> None:
+        """One peer votes, and half of the intermittent ones sleep, so the round stays open."""
+        simulation = self._simulation
+        voter = self._random.choice(list(simulation.registered))
+        simulation.clients[voter].submit_vote(simulation.last_final_round + 1)
+        simulation.wait_for_answers(FAULT_FREE_ROUND_SECONDS)
+        phones = list(simulation.registered - simulation.chain.get_acceptors(BOOTSTRAP_HEIGHT))
+        simulation.stop_peers(self._random.sample(phones, len(phones) // 2))
+        simulation.scheduler.advance_time(_BACKOFF_SECONDS)
+        check_quiet_round(simulation)
 
     def _run_safety_phase(self) -> None:
         simulation, scenario = self._simulation, self._scenario
