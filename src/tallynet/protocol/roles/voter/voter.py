@@ -112,6 +112,9 @@ class Voter:
         status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
         if status is AcceptorStatus.WIPED:
             return VoteState.PENDING
+        # If this attempt is aborted too, that vector can be carried over from an earlier one.
+        if status is AcceptorStatus.RESTARTED and self._epoch.attempt > 1:
+            return VoteState.PENDING
         if status is AcceptorStatus.RESTARTED and self.admitted_id is None:
             return VoteState.CATCHING_UP
         return VoteState.ALREADY_VOTED

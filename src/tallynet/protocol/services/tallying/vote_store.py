@@ -232,6 +232,8 @@ class VoteStore:
             log = read_acceptor_state(self._disk, self.epoch.height, CELL_LOG).log
             vote_id = CellState(log.entries).admissions.get(voter)
         keys = [key for key in self.fragments if key[0] == voter and vote_id in (None, key[1])]
+        if len(keys) > 1:  # the voter may have refused one, since the other is admitted elsewhere
+            keys = []
         fragments = [Fragment(*key, *item) for key in keys for item in self.fragments[key].items()]
         reply = FragmentsReply(self._history.height, self.epoch.height, voter, fragments)
         self._outbox.send_message(sender, reply)
