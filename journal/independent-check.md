@@ -275,3 +275,106 @@ exercised the carry-over of votes.
   request. Without the change of `5367e8a` the seed takes another course and passes. The limit is unchanged.
 - **A lost tally keeps `first_missing_round` set** until its round expires, so the manual's procedure for disks cannot continue.
 - **A wiped holder refills slowly:** about 10 s for each retained round with 160 peers, on links that were nearly idle.
+
+# The check with intermittent peers
+
+It covers the changes from `b31c2cf` to `00d523f`. The reader wrote none of them. No run violated a rule.
+
+## What the clients' history checks
+
+| promise | from the history | otherwise |
+| --- | --- | --- |
+| Promises 1 to 4; votes from 60% of all peers; 60% of the acceptors on one side | yes | simulator, Spin |
+| A cut-off minority finishes at most the open round | yes: no result behind a cut has a vote that the other side cast after it | simulator |
+| Each refusal has no effect; a new process is not stale; old rounds and tallies; joins and removals | yes | simulator |
+| Label minimums, count exponents, tally permissions, key orders, damaged databases | yes, by workloads that this check did not run | simulator, `tests/` |
+| A running, reachable voter is counted | only in the last round of `soak`, when no peer sleeps | simulator, for always-on peers |
+| Each vote that can be rebuilt is carried over | required in `cell_outage` and `carry_over`; only counted in `soak` | simulator |
+| An intermittent peer holds no role and is never dialled | no: a client cannot see it | simulator |
+| The participation target and its timeout; the estimate of the quorum's time | no | `tests/simulation/` |
+| The conditions and timeouts of an abort; a delay's cause; metrics; `first_missing_round` | no | `tests/` |
+| Forked chains, duplicate keys, the upgrade of stored data | no | `tests/` |
+
+`harness.mutations` altered the history of the sleeping fleet on `b421dbc` in 16 ways, and the checker reported all 16.
+
+## Suspicions from reading
+
+All figures here are simulated. The scenarios and generators were throwaway code.
+
+| suspicion | trial | result |
+| --- | --- | --- |
+| The faster placement moves holders, tally parts or repairers, so stored fragments are not found. | 400 random registries of 1 to 9,000 peers, on `b31c2cf` and `03d2ddb` | Equal |
+| A leader does not wait for a phone that is awake, above all after the leader's own failure. | 48 runs: no fault, or a killed, restarted or cut-off leader, in rounds up to 20 minutes old | Every vote is counted. |
+| A minority with the acceptors finishes a second round. | 8 runs, cut for 10 minutes | Only the open round |
+| Longer ping intervals hide a failure in a quiet round. | 24 runs: after an hour, all acceptors restart, 40% are killed or cut off, or 20% are wiped | A visit is acknowledged within 14 s, and the round is final within 41 s (`03d2ddb`). |
+| Sleeping voters lose their votes in repeated aborts, or when their holders are replaced. | 3 runs with 15 joins; 6 that replace five of six holders | Every vote is carried. |
+| Wiping all phones stops the network or aborts a round. | 4 runs | Neither |
+| Repair gives a vote up as lost too early, so `first_missing_round` is null too early. | Disks replaced in turn during crashes and cuts: 380 runs, 1,589 replacements | Nothing is lost. |
+| The new handover removes a holder too early. | Removed peers are wiped at once, during crashes and cuts: 313 runs, 581 removals | Nothing is lost. |
+
+In the last two, odd seeds make all but five dialable peers intermittent, where there are that many.
+
+**Repeated aborts of one round cost quadratic traffic.** For each peer that has not voted, `VoteMigration` searches every
+aborted attempt in turn, and in a sleeping fleet each join aborts the open attempt. With 80 peers, 8 of them always on,
+and the same 20 votes, the first abort took 4,897 messages and the twelfth 24,097. It is not fixed; the manual says to add phones in batches.
+
+**The tolerated loss of 30% was stated for all peers.** With a tenth always on, the fastest 30% can include every holder. The
+guarantees now count the always-on peers.
+
+Not tried: since `00d523f`, a holder with two vectors of one voter, and no `Admit` for either, offers neither for a carry-over.
+If the holders with the `Admit` are lost, an acknowledged vote may stay behind although its fragments exist. Promise 3 still holds, as the abort is recorded.
+
+## Second reading of changed tests
+
+No existing workload's limits, timing or seed changed. These verdicts come from reading and from the measured values, without mutations.
+
+| change | verdict |
+| --- | --- |
+| Copies of a report: a bound on hops, for a total of 3,000 | Stricter: at most 1,200; it sends 400. |
+| An offline voter's pings: a derived bound, for at most 34 | As strict: at most 33; it pings 27. |
+| Voters that a rebalance moves: cells squared, for under 100 | Stricter: at most 64; it moves 34. |
+| A slow proposal: no chunk is sent twice, for equal totals with a fast one | As strict |
+| A removed contact: heartbeat replies are lost too | Stricter |
+| Two seeded bugs choose other scenarios; four are new | Each must still be caught. |
+| Three tests of the sizing simulation are gone | Its own scheduler and checks went with them. It now runs the simulator's checks. |
+| Equal traces in every process: seeds 9 and 10, without 3 | Weaker by one seed; not a fault test |
+| `test_seeds.py`: 160 seeds, for 88 | Broader, but 29 of the old seeds now have intermittent peers. A round may take four short days longer there, and without faults only the always-on peers must be counted. Other seeds keep their limits. |
+
+## Runs
+
+Each machine had 2 cores, and added 25 to 35 ms and 0.2% loss to what it sent.
+
+| commit | run | requests | rounds | aborts | votes carried (from offline voters) |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `b421dbc` | always on | 86,941 | 60 | 1 | 113 of 113 (0) |
+| `b421dbc` | sleeping | 61,540 | 36 | 1 | 112 of 113 (14); the other voter was being removed |
+| `00d523f` | always on | 87,638 | 60 | 1 | 113 of 113 (0) |
+| `00d523f` | sleeping | 64,047 | 36 | 1 | 114 of 114 (12) |
+| `00d523f` | sleeping, with the workload's own faults | 51,533 | 36 | 0 | |
+| `00d523f` | `cell_outage` | 7,446 | 4 | 2 | 200 of 200 (40) |
+| `00d523f` | the 30 peers that failed on `5367e8a`, on one shared machine | 21,215 | 100 | 0 | |
+
+| run | machines | arguments of `harness.run` |
+| --- | ---: | --- |
+| always on | 10 | `soak --peers 200 --seed 301 --rounds 60 --round-interval 7 --set faults_per_round=0 change_share=0.05 voting_seconds=2 outbound_only_share=0.6` |
+| sleeping | 10 | `soak --peers 200 --seed 2402 --rounds 36 --round-interval 11.5 --set faults_per_round=0 change_share=0.04 voting_seconds=2 intermittent_share=0.7` |
+| own faults | 8 | `soak --peers 160 --seed 304 --rounds 36 --set has_partitions=0 intermittent_share=0.6 outbound_only_share=0.5 change_share=0.04` |
+| `cell_outage` | 8 | `cell_outage --peers 200 --seed 303` |
+
+The first two had 10 and 8 joins, as many removals, and these faults:
+
+1. Power loss on two machines for 20 s.
+2. Four machines cut off for 32 s.
+3. Power loss on all machines for 8 s.
+4. Two machines cut off for 24 s; two paused for 20 s; the outgoing packets of two lost for 22 s.
+5. The four machines cut off again, for 25 s.
+6. Power loss on four machines. Two return with empty disks after 15 s, and the others after 40 s. This caused the abort.
+7. Only the sleeping fleet on `00d523f`: the four machines cut off twice more, for 28 s.
+
+Seed 2402 was chosen before any run, so that those four machines have 40% of the peers and 38 of the 59 acceptors. A random
+split almost never gives a minority the acceptors' quorum. On `00d523f`, that minority finished the open round in three of its
+four cuts, 6 to 17 s after the cut, and never a second one; the majority finished none. The next round was final 12 to 13 s after
+each heal. Without intermittent peers, neither side of the same cut finished a round, since the larger one had under 60% of the registry.
+Until the last round, which waits on purpose, the rounds of the soaks on `00d523f` were at most 46 s apart.
+
+Full disks and wrong clocks were not repeated on separate machines, and no run there had a participation target.
