@@ -84,3 +84,17 @@ peers were online on average, which is more than in a real fleet: a visit is lon
 A round without faults that has been open for 15 minutes cost a running peer 955 messages an hour in the median of 274 seeds, and at most 2,344. The budget
 is 3,000. The highest figures are of cells with fewer than three always-on voters. Intermittent peers are then among the first three leader candidates, so
 they keep pinging each other, although no such ping can be sent. That costs wake-ups and no bytes, and was left.
+
+## New seeds
+
+They ran in batches of three minutes, each of which dropped the runs that it had not finished, so the longest seeds are rarer than usual.
+
+| commits | seeds | failures |
+| --- | --- | --- |
+| up to `e4b5a0f`, before intermittent peers | 6,239 | none |
+| `d379da3` to `47f4d0a` | 5,816 | 290100140: a leader never sent its log again to a restored holder. 290500093: a vector was counted after a 409. Both are fixed. |
+| `00d523f`; 734 were selected for lost disks | 7,227 | 291500045, not fixed |
+
+In 291500045, 15 of 22 peers run, of which 5 accept connections, and a decision needs 14. The proposer counts 11 to 13, and duels with its backup.
+Cell leaders that cannot dial a running outbound-only voter seem to report it as unreachable; that was not confirmed. With a longer limit, the whole run ends
+43 s after the failure.
