@@ -87,6 +87,7 @@ class Proposer:
         self._is_blocked = False
         self._mass_count = compute_share(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
+        self._refuted = NO_PEERS  # those that have answered while the cells reported them as lost
         self._has_quorum = True  # according to the cells' reports, at the last check
         self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
 
@@ -164,7 +165,7 @@ class Proposer:
     def _needs_poll(self) -> bool:
         if self._poll is not None:
             # Without the cells' suspicions, each level of the tree waits for its own timeouts.
-            new_count = len(self.supervisor.unreachable - self._shared_suspicions)
+            new_count = len(self.supervisor.unreachable - self._refuted - self._shared_suspicions)
             return not self._is_blocked and new_count >= self._mass_count
         if self._leader is None:
             return True
@@ -199,7 +200,7 @@ class Proposer:
     def _broadcast_request(self, request: Request, poll_number: int) -> None:
         self._request_time = self._clock.now
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
-        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable
+        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable - self._refuted
         self._shared_suspicions |= suspicions
         self._relay.start_broadcast(request, suspicions, self._handle_reply, poll_number)
 
@@ -212,6 +213,7 @@ class Proposer:
             return
         if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
+        self._refuted |= self.supervisor.unreachable & message.reply.responders.members
         was_prepared = leader.is_prepared
         leader.handle_reply(message.reply)
         leader.check_quorums(message.unreachable)
