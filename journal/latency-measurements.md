@@ -97,12 +97,15 @@ run logs every frame, which costs some CPU. One more traced run never started, t
 | 9 | a2a6ec0 | `live_fleet` | 1000 | 3 | 5.87, 5.61, 4.31, 2.54, 3.79, 3.01 | 0.13% | 57 |
 | 9 | a2a6ec0 | `live_fleet_new_probes` | 1000 | 1 | 3.42, 3.76, 4.47, 5.13, 4.48, 5.82 | 0.57% | 134 |
 | 9 | a2a6ec0 | `live_fleet_16_cores` | 1000 | 1 | 5.88, 2.70, 2.60, 2.72, 2.80, 3.51 | 0.05% | 29 |
+| 10 | cea2f6a | `live_fleet` | 1000 | 1 | 5.89, 2.41, 2.75, 2.52, 2.50, 3.14 | 2.83%, **overloaded** | 502 |
 
 ### How far the runs compare
 
+- The last run checks that intermittent peers, which came after a2a6ec0, did not slow this workload: its median is 2.64 s,
+  against 2.56 s with the same seed.
 - The machines are of one type, and only runs with the same number were adjacent. The plan of three alternate runs of each
   system again did not fit: the first 75 minutes went mostly to traces.
-- **The emulator's overload comes from the host of the virtual machine.** In the four overloaded runs, 77 to 100% of the
+- **The emulator's overload comes from the host of the virtual machine.** In the five overloaded runs, 77 to 100% of the
   late packets fell in 0.2 s intervals with more than 3% steal time. The wrong guess was competition from the peers: the emulator
   already has real-time priority, and the CPU-bound `keyboard` has 0.00% late packets without steal. Nothing in the guest prevents it.
 - `latency.jsonl` has the runs of a2a6ec0, and those of f8d2ba2 and the baselines from both series. It omits Flower's overloaded
