@@ -93,8 +93,10 @@ They ran in batches of three minutes, each of which dropped the runs that it had
 | --- | --- | --- |
 | up to `e4b5a0f`, before intermittent peers | 6,239 | none |
 | `d379da3` to `47f4d0a` | 5,816 | 290100140: a leader never sent its log again to a restored holder. 290500093: a vector was counted after a 409. Both are fixed. |
-| `00d523f`; 734 were selected for lost disks | 7,227 | 291500045, not fixed |
+| `00d523f`; 734 were selected for lost disks | 7,227 | 291500045, fixed in `034c60d` |
+| `034c60d`, in two runs without a time limit | 6,900 | none |
 
 In 291500045, 15 of 22 peers run, of which 5 accept connections, and a decision needs 14. The proposer counts 11 to 13, and duels with its backup.
-Cell leaders that cannot dial a running outbound-only voter seem to report it as unreachable; that was not confirmed. With a longer limit, the whole run ends
-43 s after the failure.
+A cell had lost its holders, so its running outbound-only voters were reported as unreachable. The proposer passed that on with every poll and
+proposal, which then lacked their quorum; only the poll after a blocked one went without it. It now leaves out each peer that has answered in spite of such
+a report. The abort follows the last fault after 30 s, not 150.
