@@ -378,3 +378,23 @@ each heal. Without intermittent peers, neither side of the same cut finished a r
 Until the last round, which waits on purpose, the rounds of the soaks on `00d523f` were at most 46 s apart.
 
 Full disks and wrong clocks were not repeated on separate machines, and no run there had a participation target.
+
+## Repeated on `034c60d`
+
+Since `00d523f`, the proposer no longer shares the suspicion of a peer that has answered it. A second reader, who wrote none of the
+code, repeated the first two runs once each, with the same arguments, machine counts, link conditions and checker. The fault plan was
+rebuilt from the recorded faults: the order is the same, the durations are within 3 s, and each fault began at most 14 s later. On each
+of the 20 machines, the imported `Proposer` had the change, and the running peers had that code on their path. No run violated a rule.
+
+| run | requests | rounds | aborts | votes carried (from offline voters) | longest gap between rounds, before the last |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| always on | 86,511 | 60 | 1 | 113 of 113 (0) | 40 s |
+| sleeping | 63,481 | 36 | 1 | 112 of 113 (10); the other voter was being removed | 38 s |
+
+The minority with 38 of the 59 acceptors finished the open round in all four cuts, after 9 to 22 s, and never a second one; the
+majority finished none. The next round was final 12 to 14 s after each heal. The runs took 9.7 core-hours.
+
+**Reading.** The change only removes peers from the suspicions that a broadcast shares, and leaves the quorum rule alone. But
+`_refuted` never shrinks during an attempt, so the relays must detect by themselves a refuted peer that fails later. In 8 simulated
+runs of 100 peers, 38 were cut off, returned, and were then killed; in three runs, 13 to 35 peers had been refuted. The round was final
+after 1.5 to 5.5 s, as on `00d523f` for each seed, and within 1.8 s with every peer marked as refuted. Deeper relay trees were not tried.
