@@ -103,5 +103,5 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
 @run_async
 async def test_only_equal_tally_requests_share_a_body():
     encoder, tally = NpzEncoder(3), count_votes(np.array([[0, 1, 2]]), 0)
-    bodies = await asyncio.gather(*(encoder.encode_tally(key, lambda: [tally]) for key in "aab"))
+    bodies = await asyncio.gather(*(encoder.encode_tally(key, tally) for key in "aab"))
     assert bodies[0] is bodies[1] is not bodies[2]

@@ -10,13 +10,14 @@ import click
 
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.roster import MAX_PORT
+from tallynet.runtime.api.parameters import MAX_NUMBER
 
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 OUTPUT_DIRECTORY = click.Path(path_type=Path)
 PORT = click.IntRange(1, MAX_PORT)
-ROUND_NUMBER = click.IntRange(min=1)
+ROUND_NUMBER = click.IntRange(1, MAX_NUMBER)
 
 
 class NumberRange(click.FloatRange):

@@ -29,7 +29,7 @@ def diagnose_round(
     if len(registry.acceptors) < registry.compute_target(settings):
         cause = "waiting_for_intermittent_peers"
     if is_write_stalled:
-        cause = "storage_failing"
+        cause, reachable_count = "storage_failing", 0
         reason = "this peer is waiting for its disk, and does not answer other peers"
     elif is_diverged:
         cause, reason = "diverged", DIVERGENCE_REASON

@@ -6,11 +6,13 @@ import secrets
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.diagnosis import DIVERGENCE_REASON
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS, PeerDriver
 from tallynet.protocol.interface import Cause, Status, WriteBatch
@@ -22,6 +24,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.database import StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
+from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
@@ -53,6 +56,7 @@ class Driver(PeerDriver):
             contacts=[contact.index for contact in directory.contacts],
         )
         super().__init__(peer)
+        self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))
         authenticator = Authenticator(
             genesis,
             member,
@@ -106,9 +110,19 @@ class Driver(PeerDriver):
             self._is_flush_scheduled = True
             self._loop.call_soon(self._flush_effects)
 
+    @property
+    def is_ready(self) -> bool:
+        """Whether the status says `ready`."""
+        return self.is_confirmed and self.storage_error is None
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether the peer is ready, or was until a write failed. Its final rounds are valid."""
+        return self.peer.is_ready and self._exclusion is None
+
     def get_status(self) -> Status:
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
-        status = self.peer.requests.get_status()
+        status = self.requests.get_status()
         cause: Cause
         if self._exclusion is not None:
             cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]
@@ -116,7 +130,7 @@ class Driver(PeerDriver):
             cause, reason = "storage_failing", f"this peer cannot write: {self.storage_error}"
         else:
             return status
-        progress = replace(status.progress, reason=reason)
+        progress = replace(status.progress, reachable_count=0, reason=reason)
         return replace(status, state="catching_up", progress=progress, cause=cause)
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:

@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import threading
 import time
 from typing import NamedTuple
 
 from tallynet.runtime.hosts import parse_address, resolve_host
-from tallynet.runtime.tasks import start_background_task
+from tallynet.runtime.tasks import run_in_thread, start_background_task
 
 LOOKUP_TIMEOUT_SECONDS = 20.0
 REFRESH_SECONDS = 5.0  # getaddrinfo reports no TTL
@@ -44,19 +43,11 @@ class Resolver:
         return entry.addresses
 
     async def _refresh_entry(self, host: str) -> None:
-        loop, is_done = asyncio.get_running_loop(), asyncio.Event()
         addresses: list[str] = []
-
-        def run_lookup() -> None:
-            with contextlib.suppress(OSError):
-                addresses.extend(resolve_host(host))
-            with contextlib.suppress(RuntimeError):  # the loop has closed
-                loop.call_soon_threadsafe(is_done.set)
-
         async with self._thread_slots:
-            with contextlib.suppress(RuntimeError):  # the process may start no further thread
-                threading.Thread(target=run_lookup, name="resolver", daemon=True).start()
-                await is_done.wait()
+            # `RuntimeError`: the process may start no further thread.
+            with contextlib.suppress(OSError, RuntimeError):
+                addresses = await run_in_thread(lambda: resolve_host(host))
         del self._lookups[host]
         if addresses:
             self._entries.pop(host, None)

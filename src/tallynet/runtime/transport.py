@@ -22,6 +22,7 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
 from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
+from tallynet.runtime.event_loop import start_server
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
@@ -108,7 +109,7 @@ class Transport:
         self._dialer = Dialer([], is_source_required=True)
         self._monitor: PathMonitor | None = None
         self._monitor_task: asyncio.Task[None] | None = None
-        self._server: asyncio.Server | None = None
+        self._servers: list[asyncio.Server] = []
         self._eviction_timer: asyncio.TimerHandle | None = None
         self._is_suspended = False
 
@@ -121,9 +122,10 @@ class Transport:
             if member.is_dialable:
                 if all(map(is_loopback_host, addresses)) and not is_loopback_host(member.host):
                     log_warning("listening_on_loopback", host=member.host, address=addresses[0])
-                self._server = await asyncio.get_running_loop().create_server(
-                    lambda: Connection(self), addresses, port, backlog=LISTEN_BACKLOG
-                )
+                for address in addresses:
+                    self._servers.append(
+                        await start_server(lambda: Connection(self), address, port, LISTEN_BACKLOG)
+                    )
         except OSError as error:
             raise OperatorError(
                 f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
@@ -138,8 +140,8 @@ class Transport:
 
     def close(self) -> None:
         self.suspend_traffic()
-        if self._server is not None:
-            self._server.close()
+        for server in self._servers:
+            server.close()
         for pending in (self._eviction_timer, self._monitor_task):
             if pending is not None:
                 pending.cancel()

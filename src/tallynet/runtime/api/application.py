@@ -19,16 +19,13 @@ def list_routes(driver: Driver) -> list[Route]:
 @contextlib.asynccontextmanager
 async def serve_api(driver: Driver) -> AsyncIterator[None]:
     config = driver.directory.config
-    router = Router(list_routes(driver), config.api_token)
+    router = Router(list_routes(driver), config.api_token, config.api_port)
 
     async def handle_request(request: Request) -> Response:
-        try:
+        if not driver.stopped.done():
+            response = await router.handle_request(request)
             if not driver.stopped.done():
-                response = await router.handle_request(request)
-                if not driver.stopped.done():
-                    return response
-        except Exception as error:
-            driver.stop(error)
+                return response
         # The `Peer` has failed or is stopping, so no answer can be trusted, and every status
         # promises something. The client sees a closed connection, as after a crash.
         raise ConnectionAbortedError

@@ -2,13 +2,21 @@
 
 import asyncio
 import contextlib
+import traceback
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import Any, cast
 
 import h11
 
-from tallynet.runtime.api.exchange import ApiError, Request, Response, check_body_size
+from tallynet.runtime.api.exchange import (
+    MAX_BODY_BYTES,
+    ApiError,
+    Request,
+    Response,
+    check_body_size,
+)
+from tallynet.runtime.logs import log_warning
 from tallynet.runtime.tasks import start_background_task
 
 MAX_HEADER_BYTES = 65_536
@@ -17,7 +25,8 @@ MAX_TRANSFER_BYTES = 128 * 2**20
 IDLE_TIMEOUT_SECONDS = 3_600
 _CHUNK_BYTES = 256 * 2**10
 
-# A handler that raises `ConnectionError` closes the connection with no answer.
+# An exception of a handler other than `ApiError` closes the connection with no answer, and is
+# logged unless it is a `ConnectionError`.
 Handler = Callable[[Request], Awaitable[Response]]
 _Buffer = bytes | bytearray | memoryview
 
@@ -98,6 +107,7 @@ class Connection(asyncio.Protocol):
         try:
             while await self._serve_request():
                 self._http.start_next_cycle()
+                await asyncio.sleep(0)  # pipelined requests must not block other events
             # Closing with unread input would reset the connection, and discard the response.
             self._is_closing = True
             if not self._transport.is_closing():
@@ -106,6 +116,11 @@ class Connection(asyncio.Protocol):
                 await asyncio.sleep(IDLE_TIMEOUT_SECONDS)
         except (ConnectionError, TimeoutError):
             pass
+        except Exception as error:
+            # The message of `error` can quote the request, and so a token.
+            frame = traceback.extract_tb(error.__traceback__)[-1]
+            location = f"{frame.filename}:{frame.lineno}"
+            log_warning("request_failed", reason=f"{type(error).__name__} at {location}")
         finally:
             self._transport.abort()
 
@@ -113,7 +128,10 @@ class Connection(asyncio.Protocol):
         """Return whether the connection can carry another request."""
         head = None
         try:
-            head = await self._receive_head()
+            head, head_bytes = await self._receive_head()
+            if head_bytes > MAX_HEADER_BYTES:  # h11 limits only a head that is incomplete
+                raise h11.RemoteProtocolError("", HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE)
+            self._request_body(head)
             request = Request(head.method, head.target, head.headers, self._read_body, self._state)
             response = await self._handle_request(request)
         except ApiError as error:
@@ -124,14 +142,20 @@ class Connection(asyncio.Protocol):
         await self._send_response(response, has_body=head is None or head.method != b"HEAD")
         return self._http.our_state is h11.DONE
 
-    async def _receive_head(self) -> h11.Request:
-        """h11 limits only an incomplete head, so one that arrives in a single read is measured."""
+    async def _receive_head(self) -> tuple[h11.Request, int]:
+        """Return the head and its size in bytes."""
         received_bytes = len(self._http.trailing_data[0])
         while (event := self._http.next_event()) is h11.NEED_DATA:
             received_bytes += await self._receive_input()
-        if received_bytes - len(self._http.trailing_data[0]) > MAX_HEADER_BYTES:
-            raise h11.RemoteProtocolError("", HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE)
-        return cast(h11.Request, event)
+        return cast(h11.Request, event), received_bytes - len(self._http.trailing_data[0])
+
+    def _request_body(self, head: h11.Request) -> None:
+        """Java 17's `HttpClient` reads no error that it gets in place of `100 Continue`."""
+        if (
+            self._http.they_are_waiting_for_100_continue
+            and int(dict(head.headers).get(b"content-length", 0)) <= MAX_BODY_BYTES
+        ):
+            self._write_events(h11.InformationalResponse(status_code=100, headers=[]))
 
     async def _receive_input(self) -> int:
         """Wait for input, and return its size."""
@@ -144,11 +168,8 @@ class Connection(asyncio.Protocol):
         return self._unparsed_bytes
 
     async def _read_body(self) -> bytes:
-        """Raise only `ApiError`: to its caller, any other exception is an internal error."""
         body = bytearray()
         try:
-            if self._http.they_are_waiting_for_100_continue:
-                self._write_events(h11.InformationalResponse(status_code=100, headers=[]))
             while not isinstance(event := self._http.next_event(), h11.EndOfMessage):
                 if isinstance(event, h11.Data):
                     body += event.data

@@ -23,7 +23,7 @@ class FleetRoutes:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
-        self._requests = driver.peer.requests
+        self._requests = driver.requests
         # An index of the decisions below `_next_height`, built by the first request for members.
         self._next_height = BOOTSTRAP_HEIGHT
         self._first_rounds: dict[int, int] = {}  # by peer that has joined

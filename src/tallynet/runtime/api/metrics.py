@@ -47,7 +47,7 @@ class _PeerCollector(Collector):
             (
                 "round_opened_timestamp_seconds",
                 "When the round opened.",
-                driver.peer.requests.opened_time,
+                driver.requests.opened_time,
             ),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             ("storage_failing", "1 while writes fail.", driver.storage_error is not None),

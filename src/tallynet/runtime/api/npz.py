@@ -3,10 +3,12 @@
 import asyncio
 import io
 import weakref
-from collections.abc import Callable, Hashable
+import zipfile  # noqa: F401 (`numpy.savez` imports it late, when no descriptor may be free)
+from collections.abc import Hashable
 
 import numpy as np
 
+from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.histogram import Tally
 
 
@@ -18,19 +20,16 @@ class NpzEncoder:
         self._lock = asyncio.Lock()
         self._bodies = weakref.WeakValueDictionary[Hashable, memoryview]()
 
-    async def encode_tally(
-        self, key: Hashable, read_tallies: Callable[[], list[Tally] | None]
-    ) -> memoryview | None:
-        """`read_tallies` returns at most one. It is called late, so no waiting request has rows."""
+    async def encode_tally(self, key: Hashable, tally: Tally | None = None) -> memoryview:
+        """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
         async with self._lock:
-            if (body := self._bodies.get(key)) is None and (tallies := read_tallies()) is not None:
-                body = await asyncio.to_thread(_encode_npz, self._class_count, *tallies)
+            if (body := self._bodies.get(key)) is None:
+                body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
                 self._bodies[key] = body
         return body
 
 
-def _encode_npz(class_count: int, tally: Tally | None = None) -> memoryview:
-    """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
+def _encode_npz(class_count: int, tally: Tally | None) -> memoryview:
     no_entries = np.zeros(0, np.int32)
     row_offsets = np.zeros(1, np.int64) if tally is None else tally.row_offsets
     output = io.BytesIO()

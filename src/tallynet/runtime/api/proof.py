@@ -3,13 +3,25 @@
 While a peer is stopped, any local process can listen on its port. Such a process could also accept
 a connection, release the port, and forward the challenge once the peer has started. So the proof
 states for how long the peer has listened, which must exceed the age of the client's connection.
+
+A process on another port could forward the challenge at any time. So the challenge names the port
+of 127.0.0.1 to which the client has connected, and a peer answers only for its own.
 """
 
 import hmac
+import secrets
 from collections.abc import Iterable
 
 CHALLENGE_HEADER = "Tallynet-Challenge"
 PROOF_HEADER = "Tallynet-Proof"
+
+
+def generate_challenge(api_port: int) -> str:
+    return f"port={api_port};{secrets.token_hex(16)}"
+
+
+def is_relayed(challenge: bytes, api_port: int) -> bool:
+    return challenge.startswith(b"port=") and not challenge.startswith(b"port=%d;" % api_port)
 
 
 def build_proof(tokens: Iterable[bytes], challenge: bytes, listening_seconds: float) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 from tallynet.runtime.api.exchange import ApiError, Headers, Request, Response
-from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, build_proof
+from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, build_proof, is_relayed
 from tallynet.runtime.api.tokens import derive_read_token
 
 _QUOTED_PATH_LENGTH = 100
@@ -22,7 +22,8 @@ class Route(NamedTuple):
 class Router:
     """Each path has one method."""
 
-    def __init__(self, routes: Iterable[Route], api_token: str) -> None:
+    def __init__(self, routes: Iterable[Route], api_token: str, api_port: int) -> None:
+        self._api_port = api_port
         self.listen_time: float | None = None  # on the monotonic clock
         self._expected_token = api_token.encode()
         self._read_token = derive_read_token(api_token).encode()
@@ -48,7 +49,8 @@ class Router:
             raise ApiError(403, "read_only_token", f"{request.method} needs the peer's api_token")
 
     def _answer_challenge(self, request: Request) -> Headers:
-        if (challenge := request.headers.get(CHALLENGE_HEADER.lower().encode())) is None:
+        challenge = request.headers.get(CHALLENGE_HEADER.lower().encode())
+        if challenge is None or is_relayed(challenge, self._api_port):
             return ()
         age = 0.0 if self.listen_time is None else time.monotonic() - self.listen_time
         tokens = (self._expected_token, self._read_token)

@@ -1,6 +1,5 @@
 """The request handlers. openapi.py and docs/http-api.md describe them."""
 
-import asyncio
 import hashlib
 import time
 from collections.abc import Callable
@@ -29,6 +28,7 @@ from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, 
 from tallynet.runtime.api.remedies import REMEDIES, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
+from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import (
@@ -59,7 +59,7 @@ class Routes:
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
         self._peer = driver.peer
-        self._requests = driver.peer.requests
+        self._requests = driver.requests
         self._settings = driver.directory.genesis.settings
         self._npz_encoder = NpzEncoder(self._settings.class_count)
 
@@ -107,9 +107,13 @@ class Routes:
 
         def submit_vote() -> VoteResult | None:
             nonlocal is_pending
+            if not self._driver.is_confirmed:
+                return None
             result = self._requests.submit_vote(round_number, vote, time.monotonic())
             self._driver.schedule_flush()
             is_pending |= result.state is VoteState.PENDING
+            if result.state is VoteState.ROUND_NOT_OPEN and not self._driver.is_ready:
+                return None  # the round may have opened since this peer closed its connections
             return None if result.state in (VoteState.PENDING, VoteState.CATCHING_UP) else result
 
         result = await self._poll_result(submit_vote, timeout_seconds)
@@ -156,9 +160,12 @@ class Routes:
     async def get_tally(self, request: Request) -> Response:
         round_number = parse_path_number(request, "round")
         start, stop = parse_row_range(request, self._settings.probe_count)
-        permission = self._check_permission(round_number, request.query.get("permission"))
+        deadline = time.monotonic() + (timeout_seconds := parse_timeout(request))
+        await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
+        self._check_permission(round_number, permission_text := request.query.get("permission"))
 
         def read_tallies() -> list[Tally] | None:
+            permission = self._check_permission(round_number, permission_text)  # keys can rotate
             if not self._requests.is_retained(round_number):
                 retention = f"only the last {self._settings.retained_round_count} are retained"
                 raise ApiError(410, "expired", f"round {round_number} has no tally; {retention}")
@@ -169,15 +176,15 @@ class Routes:
             )
             return None if tally is None else [tally]
 
-        is_fetched = await self._fetch_final_result(
-            round_number, parse_timeout(request), lambda: read_tallies() is not None or None
+        tallies = await self._fetch_final_result(
+            round_number, deadline - time.monotonic(), read_tallies
         )
-        key = (round_number, start, stop)
-        if not (is_fetched and (body := await self._npz_encoder.encode_tally(key, read_tallies))):
+        if tallies is None:
             message = (
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
             raise ApiError(503, "unavailable", message)
+        body = await self._npz_encoder.encode_tally((round_number, start, stop), *tallies)
         return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
@@ -187,7 +194,7 @@ class Routes:
         )
         if decision is not None:
             return Response(decision, MESSAGEPACK_TYPE)
-        if not self._peer.is_ready:
+        if not self._driver.is_ready:
             raise self._build_catching_up_error()
         raise ApiError(404, "not_decided", f"this peer knows no decision at height {height}")
 
@@ -200,10 +207,10 @@ class Routes:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ApiError(400, "invalid_body", str(error)) from error
         keyring = self._peer.keyring
-        if not self._peer.is_ready:  # its keys may be out of date
+        if not self._driver.is_ready:  # its keys may be out of date
             raise self._build_catching_up_error()
-        await asyncio.to_thread(_verify_changes, keyring, body)
-        if keyring is not self._peer.keyring:
+        await run_in_thread(lambda: _verify_changes(keyring, body))
+        if keyring is not self._peer.keyring or not self._driver.is_ready:
             raise self._build_catching_up_error()
         for removal in filter(self._peer.registry.names_other_key, body.removals):
             message = f"index {removal.index} was issued twice; the revoked key is not registered"
@@ -239,7 +246,8 @@ class Routes:
                 f"{self._driver.directory.config.member.index}; `tallynet round permit` signs it"
             )
             raise ApiError(403, "permission_required", message)
-        return permission
+        # Where none is needed, its signature and values are unchecked, so no other peer gets it.
+        return permission if self._settings.minimum_label_votes > 1 else None
 
     def _check_task(self, task_digest: str | None) -> None:
         if task_digest not in (None, expected := self._settings.task_digest):
@@ -257,12 +265,12 @@ class Routes:
 
     async def _wait_until_final(self, round_number: int, timeout_seconds: float) -> bool:
         """Return whether the round became final in time. Raise if the peer is catching up."""
-        peer = self._peer
+        driver = self._driver
         is_final = await self._poll_result(
-            lambda: (peer.is_ready and peer.last_final_round >= round_number) or None,
+            lambda: (driver.is_confirmed and driver.peer.last_final_round >= round_number) or None,
             timeout_seconds,
         )
-        if not peer.is_ready:
+        if not (is_final or driver.is_ready):
             raise self._build_catching_up_error()
         return bool(is_final)
 

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.connection import Connection, ConnectionGroup, Handler
+from tallynet.runtime.event_loop import start_server
 
 API_HOST = "127.0.0.1"
 _LISTEN_BACKLOG = 1_024
@@ -16,8 +17,8 @@ async def serve_http(handle_request: Handler, port: int, name: str) -> AsyncIter
     """Yield the port, which the operating system selects if `port` is 0."""
     group = ConnectionGroup()
     try:
-        server = await asyncio.get_running_loop().create_server(
-            lambda: Connection(handle_request, group), API_HOST, port, backlog=_LISTEN_BACKLOG
+        server = await start_server(
+            lambda: Connection(handle_request, group), API_HOST, port, _LISTEN_BACKLOG
         )
     except OSError as error:
         raise OperatorError(f"{name} cannot listen on {API_HOST}:{port}: {error}") from error
