@@ -100,3 +100,8 @@ def count_sent_messages(simulation):
 def synchronize_unix_clocks(simulation, monkeypatch):
     """Make the time of day that of the scheduler. Otherwise each process has its own origin."""
     monkeypatch.setattr(PeerClock, "read_unix_time", lambda _: simulation.scheduler.now)
+
+
+def allow_undersized_cells(monkeypatch):
+    """Propose the placements of formats 1 to 3, which a stored network can have at any height."""
+    monkeypatch.setattr("tallynet.protocol.roles.proposer.rebalance.PLACEMENT_VERSION", 0)

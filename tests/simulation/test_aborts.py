@@ -18,6 +18,7 @@ from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
+    allow_undersized_cells,
     get_status,
     join_peers,
     list_abort_reasons,
@@ -93,7 +94,8 @@ def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
     assert final_round.counted[0] == get_vote_id(hash_integers(first_vector))
 
 
-def test_attempt_is_aborted_if_no_reachable_peer_has_a_closed_set():
+def test_attempt_is_aborted_if_no_reachable_peer_has_a_closed_set(monkeypatch):
+    allow_undersized_cells(monkeypatch)
     simulation = start_network(5, holders_per_cell=1)
     lost_peer = (get_status(simulation, 0).proposer + 1) % 5
     cell_index = get_status(simulation, lost_peer).cell

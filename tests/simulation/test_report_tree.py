@@ -12,6 +12,7 @@ from tallynet.protocol.services.routing.router import Router
 from tallynet.simulation.network import Cut
 from tests.simulation.support import (
     admit_votes,
+    allow_undersized_cells,
     count_sent_messages,
     deliver_message,
     run_round,
@@ -71,7 +72,8 @@ def test_directive_arrives_once_on_the_usual_route(simulation):
     assert 0 < message_counts[CloseRequest] <= 2 * CELL_COUNT - 2  # one for each edge of the tree
 
 
-def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked():
+def test_copies_of_a_report_do_not_multiply_while_proposers_are_blocked(monkeypatch):
+    allow_undersized_cells(monkeypatch)
     simulation = start_network(16, holders_per_cell=1, merge_radix=2)
     simulation.stop_peers(range(7))
     submit_votes(simulation, range(7, 16))

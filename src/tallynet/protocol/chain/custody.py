@@ -8,6 +8,7 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import mix_integers
 from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT
 from tallynet.protocol.placement.task_graph import Task, TaskKind
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 
 class Custody:
@@ -22,6 +23,11 @@ class Custody:
         history, epoch = self._history, self._epoch
         is_round_final = epoch.round_number <= history.last_final_round
         return is_round_final and epoch.height == history.get_last_height(epoch.round_number)
+
+    def check_fragment_index(self, cell: Cell, fragment_index: int) -> None:
+        """Raise `RemoteProtocolError` for an invalid index. Repair adds parity to a final round."""
+        if not (self.is_final and fragment_index < MAXIMUM_FRAGMENT_COUNT):
+            cell.check_fragment_index(fragment_index)
 
     def is_custodian(self, peer: int, voter: int) -> bool:
         """Return whether `peer` may have the fragments of `voter`, and so its whole vote."""

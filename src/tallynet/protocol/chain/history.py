@@ -122,17 +122,17 @@ class History:
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
             reachable = placed = registry.indices
-            placement_height, leaving, quorum_time = height, NO_PEERS, None
+            placement_height, leaving, quorum_time, version = height, NO_PEERS, None, 0
         else:
             previous, heights = self.get_decision(height - 1), self._placement_heights
             position, reachable = previous.compute_next_position(), previous.reachable
             placement_height = heights[bisect.bisect(heights, height) - 1]
             rebalance, leaving = self.get_decision(placement_height - 1), previous.leaving
-            placed = rebalance.reachable - rebalance.leaving
+            placed, version = rebalance.reachable - rebalance.leaving, rebalance.placement_version
             had_quorum = isinstance(previous.outcome, Abort) and previous.quorum_age_ms > 0
             quorum_time = previous.quorum_time if had_quorum else None
         layout = build_layout(
-            settings, build_placement(settings, registry, placed), reachable, leaving
+            settings, build_placement(settings, registry, placed, version), reachable, leaving
         )
         graph = build_task_graph(settings, layout)
         return Epoch(*position, registry, layout, graph, placement_height, quorum_time)

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import decode_fragments
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, decode_fragments
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
 
 
@@ -32,7 +32,7 @@ def rebuild_slices(
     for start in range(0, len(indices), len(indices) - count or count):
         chosen = {index: fragments[index] for index in (indices * 2)[start : start + count]}
         with contextlib.suppress(DecodeError):
-            slices = decode_fragments(chosen, count, len(cell.holders))
+            slices = decode_fragments(chosen, count, MAXIMUM_FRAGMENT_COUNT)
             if decode_vote(codec, slices, vote_id) is not None:
                 return slices
     return None

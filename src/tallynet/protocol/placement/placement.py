@@ -35,6 +35,10 @@ MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of t
 PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
 SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
 NO_POSITION = -1
+# The rules for a new placement. Version 0, of formats 1 to 3, has no minimum size of a cell.
+PLACEMENT_VERSION = 1
+# A majority of a smaller cell does not survive one lost disk.
+MINIMUM_CELL_SIZE = 3
 
 Indices = NDArray[np.int32]
 Mask = NDArray[np.bool_]  # by peer index
@@ -71,7 +75,9 @@ def count_required_fragments(holder_count: int) -> int:
 
 
 class Placement:
-    def __init__(self, settings: Settings, registry: Registry, reachable: PeerSet) -> None:
+    def __init__(
+        self, settings: Settings, registry: Registry, reachable: PeerSet, version: int = 0
+    ) -> None:
         self.registry = registry
         self.reachable = reachable & registry.acceptors
         members = registry.members
@@ -98,6 +104,8 @@ class Placement:
         if candidate_count > LARGE_NETWORK_HOLDER_COUNT:
             cell_size += cell_size // 3
         self.cell_count = max(1, (2 * candidate_count // cell_size + 1) // 2)
+        if version >= 1:
+            self.cell_count = max(1, min(self.cell_count, candidate_count // MINIMUM_CELL_SIZE))
         self.cell_holder_count = candidate_count // self.cell_count
         # A cell may shrink to this size if it has no replacement for an unreachable holder.
         self.minimum_holder_count = self.cell_holder_count - self.cell_holder_count // 24
@@ -130,6 +138,11 @@ class Placement:
         # fastest of those that do not relay.
         free_workers = self.ranked[self.relay_count : self.worker_count]
         free_workers[:] = free_workers[_sort_stably(-ranks[free_workers])]
+
+    @property
+    def has_undersized_cells(self) -> bool:
+        """Whether fewer cells would have been safer. Only version 0 has such cells."""
+        return self.cell_count > 1 and self.cell_holder_count < MINIMUM_CELL_SIZE
 
     def list_voters(self, cell_index: int) -> Indices:
         """Return the voters of a cell, fastest first."""
@@ -238,5 +251,7 @@ def _assign_cells(ascending_strata: NDArray[np.int64], cell_count: int) -> NDArr
 
 
 @lru_cache(maxsize=2)
-def build_placement(settings: Settings, registry: Registry, reachable: PeerSet) -> Placement:
-    return Placement(settings, registry, reachable)
+def build_placement(
+    settings: Settings, registry: Registry, reachable: PeerSet, version: int = 0
+) -> Placement:
+    return Placement(settings, registry, reachable, version)

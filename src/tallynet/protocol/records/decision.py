@@ -62,6 +62,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # Of the process behind each of `joins`. It is fresh above this height; see `Freshness`.
     join_nonces: tuple[Natural, ...] = ()
     key_orders: KeyOrders = ()  # they apply to the joins and removals of later decisions
+    placement_version: Natural = 0  # of the placement that this decision starts, if it does
 
     @property
     def changes_registry(self) -> bool:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import build_layout
-from tallynet.protocol.placement.placement import get_uplink_kbps
+from tallynet.protocol.placement.placement import PLACEMENT_VERSION, get_uplink_kbps
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.uplinks import Uplinks, decode_uplinks, encode_uplinks
 
@@ -32,6 +32,7 @@ def plan_rebalance(
     changed = (reachable - placement.reachable) | (placement.reachable - reachable)
     if (
         decision.is_rebalance
+        or placement.has_undersized_cells
         or decision.leaving != epoch.layout.leaving
         or 100 * len(changed) > MAX_DRIFT_PERCENT * peer_count
         or 100 * len(uplinks) * age > MAX_CORRECTION_PERCENT * peer_count
@@ -41,7 +42,12 @@ def plan_rebalance(
         ).has_enough_replacements()
     ):
         encoded_uplinks = encode_uplinks(decode_uplinks(uplinks))
-        return replace(decision, uplinks=encoded_uplinks, is_rebalance_requested=True)
+        return replace(
+            decision,
+            uplinks=encoded_uplinks,
+            is_rebalance_requested=True,
+            placement_version=PLACEMENT_VERSION,
+        )
     return decision
 
 

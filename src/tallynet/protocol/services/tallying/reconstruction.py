@@ -39,7 +39,7 @@ from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.erasure import encode_fragments
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, encode_fragments
 
 SPARE_FRAGMENT_COUNT = 4
 # One peer fetches at most this much for unfinished rebuilds, or one vote. Later ones wait.
@@ -166,7 +166,8 @@ class FragmentReconstruction:
         del self._rebuilds[voter, None]
 
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
-        self._store.get_voter_cell(request.voter).check_fragment_index(request.fragment_index)
+        cell = self._store.get_voter_cell(request.voter)
+        self._store.custody.check_fragment_index(cell, request.fragment_index)
         self._detector.adopt_suspicions(request.unreachable)
         rebuild = self.rebuild_vote(request.voter, request.vote_id)
         rebuild.requests[sender, request.fragment_index] = None
@@ -185,9 +186,7 @@ class FragmentReconstruction:
                 continue
             rebuild.answered.add(sender)
             for _, vote_id, fragment_index, data in reply.fragments:
-                if rebuild.vote_id in (None, vote_id) and fragment_index < len(
-                    rebuild.cell.holders
-                ):
+                if rebuild.vote_id in (None, vote_id) and fragment_index < MAXIMUM_FRAGMENT_COUNT:
                     rebuild.fragments[vote_id][fragment_index] = data
                     rebuild.contributors.add(sender)
             self._decode_vote(rebuild)
@@ -318,10 +317,8 @@ class FragmentReconstruction:
         if rebuild.vote is None or not rebuild.requests:
             return
         vote_id, fragments = rebuild.vote
-        if any(
-            fragment_index >= rebuild.cell.slice_count for _, fragment_index in rebuild.requests
-        ):
-            fragments = encode_fragments(fragments, len(rebuild.cell.holders))
+        if (last_index := max(index for _, index in rebuild.requests)) >= len(fragments):
+            fragments = encode_fragments(fragments, max(last_index + 1, len(rebuild.cell.holders)))
         for peer, fragment_index in rebuild.requests:
             fragment = Fragment(rebuild.voter, vote_id, fragment_index, fragments[fragment_index])
             self._send_reply(peer, rebuild.voter, [fragment])

@@ -133,7 +133,7 @@ class VoteStore:
         for voter, _, fragment_index, _ in fragments:
             if cell is None or voter not in cell.voters:
                 cell = self.get_voter_cell(voter)
-            cell.check_fragment_index(fragment_index)
+            self.custody.check_fragment_index(cell, fragment_index)
         for fragment in fragments:
             data_by_index = self.fragments.setdefault(fragment[:2], {})
             if fragment.fragment_index not in data_by_index:
