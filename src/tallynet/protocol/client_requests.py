@@ -156,7 +156,8 @@ class ClientRequests:
         return height_state.runner.read_rows(start, stop, final.tally_digest, permission)
 
     def read_decision(self, height: int) -> bytes | None:
-        return self._disk.read_row(Key(Table.DECISION, height))
+        is_decided = height < self._history.height  # a later row may be of another chain
+        return self._disk.read_row(Key(Table.DECISION, height)) if is_decided else None
 
     def submit_removals(self, removals: list[Removal], now: float) -> None:
         """The caller has verified their signatures with `Peer.keyring`."""

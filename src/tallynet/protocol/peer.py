@@ -16,6 +16,7 @@ from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.vote_erasure import erase_removed_voters
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.dispatcher import Dispatcher, Handlers
@@ -358,6 +359,7 @@ class Peer:
         history.append_decisions(decisions)
         for round_number in range(first_retained_round, history.first_retained_round):
             archive_closed_sets(self._disk, history.get_last_height(round_number))
+        erase_removed_voters(self._disk, history)
         self._freshness.handle_decisions(decisions)
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)

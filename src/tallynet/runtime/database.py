@@ -18,7 +18,7 @@ DATABASE_NAME = "peer.sqlite"
 MINIMUM_SQLITE_VERSION = (3, 36)  # `serialize`; UPSERT needs 3.24
 # A database of an earlier format is read as it is. Every commit writes the header, so the version
 # rises in the same transaction as the first row that an earlier release could misread.
-DATABASE_FORMAT_VERSION = 3
+DATABASE_FORMAT_VERSION = 4
 # The header is a row, not `PRAGMA user_version`, so that the checksum distinguishes a damaged
 # version number from a newer one. Every format version must keep this row readable.
 HEADER_KEY = (-1, 0, b"")
@@ -47,12 +47,14 @@ _PRAGMAS = (
     "cache_size = -256",  # KiB
     "journal_size_limit = 4194304",  # shrink the WAL again after a large transaction
     "cell_size_check = ON",  # detect a damaged page before modifying it
-    "secure_delete = FAST",  # some builds default to ON, which rewrites every freed page
+    "secure_delete = ON",  # overwrite the pages of expired votes
+    "wal_autocheckpoint = 0",  # `Storage` runs the checkpoints, and records them in the header
     "temp_store = MEMORY",  # write nothing outside state/
 )
 # SQLITE_ERROR means that the schema is not ours, because every statement is a constant.
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 _FILE_VERSION_OFFSET = 18
+_FILLER_PAGE_COUNT = 256
 _KEY_PREFIX = struct.Struct("<qqQ")
 
 RowKey = tuple[int, int, bytes]
@@ -76,6 +78,12 @@ class Header(Struct, frozen=True):
     owner: Owner
     row_count: int  # without the header row; it reveals a row that has disappeared
     commit_count: int = 0  # format 1 has none
+    # The commits that the main file has without its WAL, at least. Formats 1 to 3 have none.
+    checkpoint_count: int = 0
+
+    def lacks_checkpoint(self, main_commit_count: int | None) -> bool:
+        """An older main file under this WAL has old versions of rows, with valid checksums."""
+        return main_commit_count is not None and main_commit_count < self.checkpoint_count
 
 
 def decode_header(path: Path, content: bytes, owner: Owner) -> Header:
@@ -102,6 +110,25 @@ def verify_file_version(path: Path) -> None:
     with path.open("rb") as file:
         if file.read(_FILE_VERSION_OFFSET + 1)[_FILE_VERSION_OFFSET:] > b"\x02":
             raise DatabaseDamagedError("the version in the SQLite file header is invalid")
+
+
+def read_main_commit_count(path: Path, owner: Owner) -> int | None:
+    """Return the commit count of the main file without its WAL, or None if it cannot be read.
+
+    SQLite applies a WAL to whichever file has the name `path`, and the WAL's header row then hides
+    the file's. This raises like `decode_header`. As for `verify_file_version`, no connection may be
+    open. An interrupted checkpoint leaves a main file that is readable only with its WAL.
+    """
+    uri = f"{path.absolute().as_uri()}?immutable=1"
+    with (
+        contextlib.suppress(DatabaseDamagedError),
+        translate_errors(path),
+        contextlib.closing(sqlite3.connect(uri, uri=True)) as connection,
+    ):
+        connection.text_factory = bytes
+        if (row := connection.execute(SELECT_ROW, HEADER_KEY).fetchone()) and is_row_intact(row):
+            return decode_header(path, row[-1], owner).commit_count
+    return None
 
 
 def connect_database(path: Path, *, is_writable: bool) -> sqlite3.Connection:
@@ -178,6 +205,21 @@ def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> N
         write_rows(cursor, [(HEADER_KEY, msgspec.msgpack.encode(header)), *batch.rows.items()])
         for table, limit in batch.truncations.items():
             cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))
+
+
+def erase_free_pages(cursor: sqlite3.Cursor) -> None:
+    """Overwrite the pages that formats 1 to 3 have freed, by filling and freeing them again."""
+    (page_bytes,) = cursor.execute("PRAGMA page_size").fetchone()
+    (free_count,) = cursor.execute("PRAGMA freelist_count").fetchone()
+    sizes = [
+        min(count, _FILLER_PAGE_COUNT) * page_bytes
+        for count in range(free_count, 0, -_FILLER_PAGE_COUNT)
+    ]
+    with cursor.connection:
+        cursor.executemany(
+            "INSERT INTO entries VALUES (-2, ?, x'', 0, zeroblob(?))", enumerate(sizes)
+        )
+        cursor.execute("DELETE FROM entries WHERE kind = -2")
 
 
 def build_database_image(owner: Owner, batch: WriteBatch) -> bytes:

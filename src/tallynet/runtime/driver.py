@@ -22,7 +22,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.runtime.database import StorageUnavailableError
+from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
@@ -32,6 +32,7 @@ from tallynet.runtime.storage import Storage
 from tallynet.runtime.transport import Transport
 
 WRITE_RETRY_SECONDS = 1.0
+FILE_CHECK_INTERVAL_SECONDS = 10.0  # for an idle peer; each commit and status checks the files too
 # The roles of an ended attempt are reference cycles of few objects that hold large arrays, so the
 # collector's thresholds, which count objects, let them pile up. The delay lets the labels go first.
 GARBAGE_COLLECTION_DELAY_SECONDS = 0.8
@@ -95,6 +96,7 @@ class Driver(PeerDriver):
     async def start(self) -> None:
         await self.transport.start(self.directory.config.listen_port)
         self.schedule_flush()
+        self._watch_files()
 
     def stop(self, error: BaseException | None = None) -> None:
         if self.stopped.done():
@@ -123,6 +125,8 @@ class Driver(PeerDriver):
     def get_status(self) -> Status:
         """A peer that is excluded or cannot write has no connections, so it may be behind."""
         status = self.requests.get_status()
+        if not self._check_files():
+            status = replace(status, first_missing_round=1)
         cause: Cause
         if self._exclusion is not None:
             cause, reason = self._exclusion, EXCLUSION_REASONS[self._exclusion]
@@ -131,7 +135,9 @@ class Driver(PeerDriver):
         else:
             return status
         progress = replace(status.progress, reachable_count=0, reason=reason)
-        return replace(status, state="catching_up", progress=progress, cause=cause)
+        missing_round = status.first_missing_round or status.last_final_round + 1
+        status = replace(status, state="catching_up", first_missing_round=missing_round)
+        return replace(status, progress=progress, cause=cause)
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
@@ -140,6 +146,20 @@ class Driver(PeerDriver):
                 await self._progress.wait()
         except TimeoutError:
             pass
+
+    def _check_files(self) -> bool:
+        """Return whether `state/` has this peer's files. If not, stop, so that it is reopened."""
+        try:
+            self._storage.verify_files()
+        except (DatabaseDamagedError, StorageUnavailableError) as error:
+            self.storage_error = str(error)
+            self.stop(error)
+            return False
+        return True
+
+    def _watch_files(self) -> None:
+        if not self.stopped.done() and self._check_files():
+            self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:
         if self.transport.exclusion:  # its height stays behind, and must reassure no other peer

@@ -14,6 +14,11 @@ class IntervalSet:
     def __contains__(self, number: int) -> bool:
         return bisect_right(self._bounds, number) % 2 == 1
 
+    @property
+    def last_number(self) -> int:
+        """It is 0 if the set is empty."""
+        return self._bounds[-1] - 1 if self._bounds else 0
+
     def add_number(self, number: int) -> None:
         """Add a number that is not in the set."""
         for bound in (number, number + 1):
@@ -51,6 +56,10 @@ class KeyIndex:
 
     def count_names(self, table: int, number: int) -> int:
         return len(self._name_hashes[table].get(number, ())) + (number in self._unnamed[table])
+
+    def find_last_number(self, table: int) -> int:
+        """Return the highest number of a key of `table` with an empty name, or 0."""
+        return self._unnamed[table].last_number
 
     def add_key(self, table: int, number: int, name: bytes) -> None:
         """Add a key that is not in the index."""

@@ -22,6 +22,7 @@ from tallynet.runtime.database import (
     create_table,
     decode_header,
     is_row_intact,
+    read_main_commit_count,
     translate_errors,
     write_rows,
 )
@@ -38,6 +39,7 @@ def salvage_database(
     Return the number of lost rows. It is None if they are unknown, and the peer then counts as one
     that has lost its disk, although it keeps the other rows.
     """
+    main_commit_count = read_main_commit_count(source, owner)
     with contextlib.ExitStack() as resources:
         target = resources.enter_context(contextlib.closing(sqlite3.connect(destination)))
         target.executescript("PRAGMA journal_mode = MEMORY; PRAGMA fullfsync = ON; BEGIN")
@@ -54,7 +56,8 @@ def salvage_database(
         lost_keys, rows = None, {}
         if content := take_value(HEADER_KEY):
             header = decode_header(source, content, owner)
-            if header.commit_count >= commit_count:
+            is_mixed = header.lacks_checkpoint(main_commit_count)
+            if header.commit_count >= commit_count and not is_mixed:
                 lost_keys = reader.find_lost_keys(header.row_count + 1)
             commit_count = max(commit_count, header.commit_count)
         if (marker := take_value(WIPED_HEIGHT_KEY)) and lost_keys is not None:

@@ -23,6 +23,7 @@ from tallynet.runtime.storage import Storage, list_database_files
 # A new database has the first name while it is written, and the second once it is fsynced.
 _INCOMPLETE_NAME = "incomplete.sqlite"
 _REPLACEMENT_NAME = "replacement.sqlite"
+_QUARANTINE_NAME = "quarantine"  # a directory damaged-N, while it is being filled
 _READ_BYTES = 2**20
 
 
@@ -70,7 +71,7 @@ def _repair_database(state_path: Path, owner: Owner, commit_count: int, reason: 
     path, incomplete_path = state_path / DATABASE_NAME, state_path / _INCOMPLETE_NAME
     with contextlib.closing(CommitCounter(path)) as counter:
         _create_incomplete_file(state_path, b"")
-        commit_count = max(commit_count, counter.read_count())
+        commit_count = max(commit_count, counter.read_record().commit_count)
         lost_row_count = salvage_database(path, incomplete_path, owner, commit_count)
         incomplete_path.rename(state_path / _REPLACEMENT_NAME)
         sync_directory(state_path)
@@ -87,18 +88,19 @@ def _install_replacement(state_path: Path, reason: str, lost_row_count: int | No
     """Move what is left of the old database to a new directory damaged-N."""
     path, names = state_path / DATABASE_NAME, os.listdir(state_path)
     old_paths = [file for file in list_database_files(path) if file.name in names]
-    if any(file.name in (DATABASE_NAME, f"{DATABASE_NAME}-wal") for file in old_paths):
+    if {DATABASE_NAME, f"{DATABASE_NAME}-wal", _QUARANTINE_NAME}.intersection(names):
         name = next(name for n in itertools.count(1) if (name := f"damaged-{n}") not in names)
         destination = state_path / name
         log_warning(
             "database_damaged", reason=reason, moved_to=str(destination), lost_rows=lost_row_count
         )
-        destination.mkdir()
+        (quarantine_path := state_path / _QUARANTINE_NAME).mkdir(exist_ok=True)
         # The main file moves first: without its WAL, it would pass for a valid older database.
         for file in old_paths:
-            file.rename(destination / file.name)
-            sync_directory(destination)
+            file.rename(quarantine_path / file.name)
+            sync_directory(quarantine_path)
             sync_directory(state_path)
+        quarantine_path.rename(destination)
     for file in old_paths:
         file.unlink(missing_ok=True)
     (state_path / _REPLACEMENT_NAME).rename(path)

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.runtime.commit_counter import CommitCounter, get_counter_path
+from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
     DATABASE_FORMAT_VERSION,
     HEADER_KEY,
@@ -21,12 +21,18 @@ from tallynet.runtime.database import (
     commit_batch,
     connect_database,
     decode_header,
+    erase_free_pages,
+    read_main_commit_count,
     translate_errors,
     verify_file_version,
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
 from tallynet.runtime.writer_thread import WriterThread
+
+MAX_WAL_BYTES = 4 * 2**20
+# The WAL has old versions of rows, so a commit that erases rows of these tables empties it.
+_VOTE_TABLES = (Table.VOTE, Table.FRAGMENT, Table.CLOSED_SET)
 
 
 def list_database_files(path: Path) -> list[Path]:
@@ -51,19 +57,25 @@ class Storage:
         with contextlib.ExitStack() as resources, translate_errors(path):
             self._counter = resources.enter_context(contextlib.closing(CommitCounter(path)))
             verify_file_version(path)
+            main_commit_count = read_main_commit_count(path, owner)
             # The writer is closed last, since only it can fold the WAL into the main file.
             writer_resources = resources.enter_context(contextlib.ExitStack())
             self._reader = connect_database(path, is_writable=False)
             resources.callback(self._reader.close)
             # `Connection.execute` creates a cursor, and keeps references to up to 200 dead ones.
             self._read_cursor = resources.enter_context(contextlib.closing(self._reader.cursor()))
-            self.commit_count = self._verify_database(minimum_commit_count).commit_count
+            header = self._verify_database(main_commit_count)
+            self._decided_height = self._index.find_last_number(Table.DECISION)
+            self._verify_commit_count(header, minimum_commit_count)
+            self.commit_count = self._checkpoint_count = header.commit_count
+            self._is_upgrading = header.format_version < DATABASE_FORMAT_VERSION
+            self._is_checkpoint_due = False
             self._writer = connect_database(path, is_writable=True)
             writer_resources.callback(self._writer.close)
             self._write_cursor = resources.enter_context(contextlib.closing(self._writer.cursor()))
             self._enable_wal()
             self._sync_recovered_commits()
-            self._counter.write_count(self.commit_count)
+            self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
             self._file_states = {file: file.stat() for file in list_database_files(path)}
             self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
@@ -94,7 +106,10 @@ class Storage:
         At most one write is outstanding. After `StorageUnavailableError`, retry the same batch.
         """
         for table, limit in batch.truncations.items():
+            key_count = self._index.key_count
             self._index.truncate_table(table, limit)
+            self._is_checkpoint_due |= table in _VOTE_TABLES and self._index.key_count < key_count
+        self._is_checkpoint_due |= any(key.table is Table.VOTE_IDS for key in batch.rows)
         new_keys = [
             key
             for key in batch.rows
@@ -102,23 +117,61 @@ class Storage:
             and not self._index.has_key(*key)
         ]
         row_count = self._index.key_count + len(new_keys)
-        header = Header(DATABASE_FORMAT_VERSION, self._owner, row_count, self.commit_count + 1)
+        heights = (key.number for key in batch.rows if key.table is Table.DECISION)
+        record = CommitRecord(self.commit_count + 1, max([self._decided_height, *heights]))
+        header = Header(
+            DATABASE_FORMAT_VERSION,
+            self._owner,
+            row_count,
+            record.commit_count,
+            self._checkpoint_count,
+        )
 
         def commit() -> None:
             with translate_errors(self._path):
                 self._check_files()  # first, so that a copy in their place is not modified
+                if self._is_upgrading:
+                    erase_free_pages(self._write_cursor)
+                    self._is_upgrading, self._is_checkpoint_due = False, True
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
-                self._counter.write_count(header.commit_count)
+                self._counter.write_record(record)
+                self._run_due_checkpoint(record.commit_count)
 
         def finish_write(error: Exception | None) -> None:
             if error is None:
-                self.commit_count = header.commit_count
+                self.commit_count, self._decided_height = record
                 for key in new_keys:
                     self._index.add_key(*key)
             on_done(error)
 
         self._thread.submit_job(commit, finish_write)
+
+    def verify_files(self) -> None:
+        """Raise `DatabaseDamagedError` if the files were deleted, replaced or overwritten."""
+        with translate_errors(self._path):
+            self._check_files()
+
+    def _run_due_checkpoint(self, commit_count: int) -> None:
+        """One that fails or is blocked loses nothing, and is repeated after the next commit."""
+        if not self._is_checkpoint_due and self._measure_wal() <= MAX_WAL_BYTES:
+            return
+        (timeout_ms,) = self._writer.execute("PRAGMA busy_timeout").fetchone()
+        self._writer.execute("PRAGMA busy_timeout = 0").fetchall()
+        with contextlib.suppress(StorageUnavailableError), translate_errors(self._path):
+            if self._empty_wal():
+                self._checkpoint_count, self._is_checkpoint_due = commit_count, False
+        self._writer.execute(f"PRAGMA busy_timeout = {timeout_ms}").fetchall()
+
+    def _measure_wal(self) -> int:
+        with contextlib.suppress(FileNotFoundError):
+            return os.stat(f"{self._path}-wal").st_size
+        return 0
+
+    def _empty_wal(self) -> bool:
+        """Copy the WAL to the main file, and truncate it. Return False if a reader blocks that."""
+        is_blocked, _, _ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        return not is_blocked
 
     def _select_values(self, query: str, key_prefix: tuple[Any, ...]) -> dict[bytes, bytes]:
         with translate_errors(self._path):
@@ -134,16 +187,16 @@ class Storage:
                 if os.path.samestat(file.stat(), state):
                     continue
             raise DatabaseDamagedError(f"{file} was deleted or replaced")
-        if self._counter.read_count() < self.commit_count:
+        if self._counter.read_record().commit_count < self.commit_count:
             self.commit_count += 1  # no mixture of the old and the new files may pass for intact
             raise DatabaseDamagedError(f"{self._path} was overwritten with an older copy")
 
-    def _verify_database(self, minimum_commit_count: int) -> Header:
+    def _verify_database(self, main_commit_count: int | None) -> Header:
         if not (content := self._select_values(SELECT_ROW, HEADER_KEY).get(b"")):
             raise DatabaseDamagedError("the header row is missing")
         header = decode_header(self._path, content, self._owner)
-        if header.commit_count < (count := max(minimum_commit_count, self._counter.read_count())):
-            raise DatabaseDamagedError(f"there are {header.commit_count} commits; expected {count}")
+        if header.lacks_checkpoint(main_commit_count):
+            raise DatabaseDamagedError("the main file is older than its WAL requires")
         (result,) = self._reader.execute("PRAGMA integrity_check(1)").fetchone()
         if result != b"ok":
             raise DatabaseDamagedError(f"integrity check: {result.decode(errors='replace')}")
@@ -157,6 +210,17 @@ class Storage:
             )
         return header
 
+    def _verify_commit_count(self, header: Header, minimum_commit_count: int) -> None:
+        record = self._counter.read_record()
+        # After a downgrade, release 0.1.0 continues from a backup and leaves the counter as it is.
+        # The commits that it lacks no longer matter once it has decided their height.
+        is_obsolete = header.format_version == 1 and self._decided_height > record.decided_height
+        if is_obsolete and not record.decided_height:  # formats 2 and 3 record no height
+            is_obsolete = not self._measure_wal()
+        count = max(minimum_commit_count, 0 if is_obsolete else record.commit_count)
+        if header.commit_count < count:
+            raise DatabaseDamagedError(f"there are {header.commit_count} commits; expected {count}")
+
     def _enable_wal(self) -> None:
         """A restored backup may be in rollback mode, in which a power loss can undo a commit."""
         (mode,) = self._writer.execute("PRAGMA journal_mode = WAL").fetchone()
@@ -165,6 +229,5 @@ class Storage:
 
     def _sync_recovered_commits(self) -> None:
         """A killed process can leave a commit that is readable but was never fsynced."""
-        is_blocked, _, _ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
-        if is_blocked:
+        if not self._empty_wal():
             raise StorageUnavailableError(f"{self._path}: another program has a transaction open")

@@ -66,8 +66,8 @@ class History:
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
         self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
-        while (decision := self.read_decision(self.height)) is not None:
-            self._index_decision(decision)
+        self._last_hash = genesis.compute_digest()
+        self._index_stored_decisions()
         self.epoch = self.build_epoch(self.height)
         self.get_chain_tag = lru_cache(maxsize=CACHED_TAG_COUNT)(self._compute_chain_tag)
 
@@ -99,10 +99,12 @@ class History:
         return next(removal for removal in removals if removal.index == peer)
 
     def append_decisions(self, decisions: list[Decision]) -> None:
+        """The height can rise further, if `decisions` fill a gap that damage has left."""
         for decision in decisions:
             assert decision.height == self.height
             self._disk.write_row(Key(Table.DECISION, decision.height), decision.encoded)
             self._index_decision(decision)
+        self._index_stored_decisions()
         self.epoch = self.build_epoch(self.height)
 
     def truncate_tables(self) -> None:
@@ -149,7 +151,15 @@ class History:
         source = self.epoch if height == self.height else self.get_decision(height)
         return compute_chain_tag(source.previous_hash)
 
+    def _index_stored_decisions(self) -> None:
+        """Stop at one that is missing, or is of another chain."""
+        while (decision := self.read_decision(self.height)) is not None:
+            if decision.previous_hash != self._last_hash:
+                return
+            self._index_decision(decision)
+
     def _index_decision(self, decision: Decision) -> None:
+        self._last_hash = decision.compute_hash()
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
         elif isinstance(decision.outcome, Abort):

@@ -13,6 +13,7 @@ from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import FreshnessReply
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import decode_value, encode_value
@@ -32,6 +33,8 @@ class Freshness:
         # The absence of the row is the marker of a lost disk, so it needs no write to survive a
         # restart. The row is written once a `FreshnessReply` bounds the heights that were lost.
         row = disk.read_row(WIPED_HEIGHT_KEY)
+        if disk.read_row(Key(Table.DECISION, get_height())) is not None:
+            row = None  # that decision does not follow the others, so the disk is a mixture of two
         self._wiped_height: float = math.inf if row is None else decode_value(row, int)
         if row is None:
             self._outbox.count_mark(Mark.DISK_FOUND_EMPTY)

@@ -1,0 +1,28 @@
+"""Erases the ids of a removed device's votes from the rounds that have expired."""
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.serialization import decode_value, encode_value
+
+# (a number of removed peers, a round): the archive has none of those peers before that round.
+ERASED_KEY = Key(Table.VOTE_IDS, 0)
+
+
+def erase_removed_voters(disk: Disk, history: History) -> None:
+    """Call this after the closed sets of expired rounds have been archived."""
+    removed, stop_round = history.epoch.registry.removed, history.first_retained_round
+    if not removed:
+        return
+    row = disk.read_row(ERASED_KEY)
+    removed_count, start_round = (0, 1) if row is None else decode_value(row, tuple[int, int])
+    if not (rounds := range(start_round if removed_count == len(removed) else 1, stop_round)):
+        return
+    for round_number in rounds:
+        key = Key(Table.VOTE_IDS, history.get_last_height(round_number))
+        vote_ids = decode_value(row, Admissions) if (row := disk.read_row(key)) else {}
+        if not removed.isdisjoint(vote_ids):
+            kept = {voter: item for voter, item in vote_ids.items() if voter not in removed}
+            disk.write_row(key, encode_value(kept))
+    disk.write_row(ERASED_KEY, encode_value((len(removed), stop_round)))

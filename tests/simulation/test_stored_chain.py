@@ -1,0 +1,55 @@
+"""Gaps and foreign rows in the stored chain, and the ids of a removed device's votes."""
+
+from msgspec.structs import replace
+
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.serialization import decode_value
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    get_status,
+    run_round,
+    start_network,
+    start_peers,
+)
+from tests.simulation.test_damage import destroy_rows, start_with_rounds
+
+
+def test_peer_loads_the_decisions_behind_a_gap_that_it_has_filled():
+    simulation = start_with_rounds(5, 12)
+    for peer in range(5):
+        destroy_rows(simulation, peer, Key(Table.DECISION, 3 + 2 * peer))
+    start_peers(simulation, range(5))
+    assert run_round(simulation, range(5)).decision.round_number == 13
+
+
+def test_decision_of_another_chain_is_not_loaded():
+    simulation = start_with_rounds(5, 4)
+    node, key = simulation.nodes[0], Key(Table.DECISION, 3)
+    node.stop_process()
+    own = Decision.decode_record(node.storage.read_row(key))
+    foreign = replace(own, previous_hash=bytes(32))
+    node.storage.apply_batch(WriteBatch({key: foreign.encoded}, {}))
+    node.storage.lost_height = 5  # the simulator requires the peer to answer as wiped
+    node.start_process()
+    assert get_status(simulation, 0).height == 3
+    assert node.process.peer.requests.read_decision(3) is None
+    simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
+    run_round(simulation, range(5))
+    assert node.storage.read_row(key) == own.encoded
+
+
+def test_vote_ids_of_a_removed_peer_end_with_the_retention():
+    simulation = start_network(5, retained_round_count=2)
+    for _ in range(4):
+        run_round(simulation, range(5))
+    simulation.request_removal(simulation.nodes[0].process, [4])
+    simulation.wait_until(lambda: 4 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+    for _ in range(3):
+        run_round(simulation, range(4))
+    simulation.scheduler.advance_time(3)
+    for peer in range(4):
+        archive = simulation.nodes[peer].storage.tables[Table.VOTE_IDS]
+        voters = [set(decode_value(rows[b""], Admissions)) for h, rows in archive.items() if h]
+        assert voters == [{0, 1, 2, 3}] * 5
