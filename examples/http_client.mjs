@@ -32,8 +32,18 @@ classes.forEach((text, index) => {
   vote.writeInt32LE(Number(text), 4 * index);
 });
 
-const status = await (await sendRequest("GET", "status")).json();
-const round = status.last_final_round + 1;
+// A peer that is catching up does not know the open round.
+async function waitUntilReady() {
+  const deadline = Date.now() + 1000 * TIMEOUT_SECONDS;
+  for (;;) {
+    const status = await (await sendRequest("GET", "status")).json();
+    if (status.state === "ready") return status;
+    if (Date.now() > deadline) throw new Error(`the peer is not ready: ${status.progress.reason}`);
+    await sleep(500);
+  }
+}
+
+const round = (await waitUntilReady()).last_final_round + 1;
 await sendRequest("PUT", `rounds/${round}/vote?timeout=30`, vote);
 const response = await sendRequest("GET", `rounds/${round}/labels?timeout=30`);
 const bytes = Buffer.from(await response.arrayBuffer());

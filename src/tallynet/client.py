@@ -3,13 +3,14 @@
 import contextlib
 import http.client
 import io
-import secrets
+import numbers
+import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import quote, urlencode
 
 import msgspec
 import numpy as np
@@ -22,7 +23,14 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
-from tallynet.runtime.api.proof import CHALLENGE_HEADER, PROOF_HEADER, verify_proof
+from tallynet.runtime.api.deadline_socket import DeadlineSocket
+from tallynet.runtime.api.proof import (
+    API_HOST,
+    CHALLENGE_HEADER,
+    PROOF_HEADER,
+    generate_challenge,
+    verify_proof,
+)
 from tallynet.tally.histogram import Tally
 from tallynet.tally.vector import ABSTAIN, CountExponents, Vector, serialize_vector
 
@@ -122,28 +130,37 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
 _MAX_VOTE_FILE_BYTES = 8 * MAXIMUM_PROBE_COUNT + 2**16  # int64 values and a header
 _CONNECT_ATTEMPT_COUNT = 3  # a proof can fail in the first milliseconds of a peer
 _INVALID_BODY_STATUSES = (400, 413, 422)
+_API_URL = re.compile(r"http://(?:127\.0\.0\.1|localhost)(?::([0-9]{1,5}))?/*", re.IGNORECASE)
 
 
 def format_api_url(api_port: int) -> str:
     """Return the URL of the API of a peer on this machine."""
-    return f"http://127.0.0.1:{api_port}"
+    return f"http://{API_HOST}:{api_port}"
 
 
 class Client:
     """Each request uses a new connection, so threads may share a client, and it may stay idle.
 
-    On each connection, the peer proves that it has `api_token` before it gets the request.
+    On each connection, the peer proves that it has `api_token` before it gets the request. A peer
+    listens only on 127.0.0.1, so `localhost` means that address, and any other host is refused.
 
     A method's `timeout` is the time in seconds for which the peer waits for the result. The client
     waits `response_timeout` seconds longer before it raises `PeerUnreachableError`.
     """
 
     def __init__(self, api_url: str, api_token: str, response_timeout: float = 60.0) -> None:
-        url = urlsplit(api_url)
-        if url.scheme != "http" or not url.netloc or url.path.strip("/"):
-            raise ClientError(f"api_url is {api_url!r}; expected http://HOST:PORT")
+        match = _API_URL.fullmatch(str(api_url).strip())
+        if match is None or (port := int(match[1] or http.client.HTTP_PORT)) >= 2**16:
+            raise ClientError(
+                f"api_url is {api_url!r}; expected http://HOST:PORT, with the host {API_HOST} or "
+                "localhost and the peer's api_port"
+            )
+        if not isinstance(api_token, str):
+            raise ClientError(f"api_token has the type {type(api_token).__name__}; expected str")
+        if not _convert_seconds("response_timeout", response_timeout) >= 0:
+            raise ClientError(f"response_timeout is {response_timeout!r}; expected at least 0")
         self.api_url = api_url
-        self._address = url.netloc
+        self._port = port
         self._api_token = api_token
         self._response_timeout = response_timeout
 
@@ -152,7 +169,10 @@ class Client:
         """Return a client for the peer that runs from the directory `path` on this machine."""
         from tallynet.runtime.directory import load_peer_config  # imports cryptography and sqlite3
 
-        config = load_peer_config(Path(path))
+        try:
+            config = load_peer_config(Path(path))
+        except (OperatorError, OSError) as error:
+            raise ClientError(str(error)) from error
         return cls(format_api_url(config.api_port), config.api_token, response_timeout)
 
     def get_status(self) -> PeerStatus:
@@ -216,8 +236,11 @@ class Client:
 
         If `minimum_label_votes` is above 1, `permission` is the output of `tallynet round permit`.
         """
+        deadline = self._compute_deadline(timeout)
         content = self.get_tally_npz(round_number, start, stop, timeout, permission)
-        voter_count = len(self.get_record(round_number).participants)
+        _, record = self._send_request("GET", f"/v1/rounds/{round_number}", {}, deadline=deadline)
+        decode = msgspec.json.Decoder(RoundRecord).decode
+        voter_count = len(self._parse_response(record, decode).participants)
         return self._parse_response(content, lambda npz: _parse_tally(npz, start, voter_count))
 
     def get_tally_npz(
@@ -269,16 +292,26 @@ class Client:
     def _fetch_result(self, path: str, parse: Callable[[bytes], _Result], **query: Any) -> _Result:
         return self._parse_response(self._send_request("GET", path, query)[1], parse)
 
+    def _compute_deadline(self, timeout: float) -> float:
+        """The peer refuses a `timeout` that is out of range."""
+        seconds = max(0.0, _convert_seconds("timeout", timeout)) + self._response_timeout
+        return time.monotonic() + seconds
+
     def _send_request(
-        self, method: str, path: str, query: Mapping[str, Any], body: bytes | None = None
+        self,
+        method: str,
+        path: str,
+        query: Mapping[str, Any],
+        body: bytes | None = None,
+        deadline: float | None = None,
     ) -> tuple[int, bytes]:
         """Return the status and the body of a successful response."""
+        deadline = deadline or self._compute_deadline(query.get("timeout", 0.0))
         query = {name: value for name, value in query.items() if value is not None}
-        target = f"{path}?{urlencode(query)}" if query else path
-        socket_timeout = max(0.0, query.get("timeout", 0.0)) + self._response_timeout
+        target = f"{quote(path)}?{urlencode(query)}" if query else quote(path)
         headers = {"Authorization": f"Bearer {self._api_token}"}
         try:
-            with self._connect_peer(socket_timeout) as connection:
+            with self._connect_peer(deadline) as connection:
                 connection.request(method, target, body, headers)
                 response = connection.getresponse()
                 content = response.read()
@@ -291,14 +324,15 @@ class Client:
         return response.status, content
 
     @contextlib.contextmanager
-    def _connect_peer(self, timeout: float) -> Iterator[http.client.HTTPConnection]:
+    def _connect_peer(self, deadline: float) -> Iterator[http.client.HTTPConnection]:
         """Yield a connection whose other end has proved that it has the token."""
         for _ in range(_CONNECT_ATTEMPT_COUNT):
-            connection = http.client.HTTPConnection(self._address, timeout=timeout)
+            connection = http.client.HTTPConnection(API_HOST, self._port)
             connection.auto_open = False  # a second connection would not be authenticated
             with contextlib.closing(connection):
                 start_time = time.monotonic()
-                connection.connect()
+                connection.sock = DeadlineSocket(deadline)
+                connection.sock.connect((API_HOST, self._port))
                 if self._request_proof(connection) > time.monotonic() - start_time:
                     yield connection
                     return
@@ -306,13 +340,14 @@ class Client:
 
     def _request_proof(self, connection: http.client.HTTPConnection) -> float:
         """Return for how many seconds the peer has listened."""
-        challenge = secrets.token_hex(16)
+        challenge = generate_challenge(self._port)
         connection.request("HEAD", "/v1/status", headers={CHALLENGE_HEADER: challenge})
         with connection.getresponse() as response:
             proof = response.getheader(PROOF_HEADER)
         if proof is None:
             raise InvalidResponseError(
-                f"the server at {self.api_url} is not a peer of this release, so it got no request"
+                f"the server at {self.api_url} is not a peer of this release, or forwards to "
+                "another port, so it got no request"
             )
         if (age := verify_proof(proof, self._api_token.encode(), challenge.encode())) is None:
             message = f"the token is not that of the server at {self.api_url}, so it was not sent"
@@ -332,7 +367,7 @@ def convert_vote(vote: ArrayLike) -> Vector:
         raise InvalidVoteError(f"vote has masked values; fill them, with {ABSTAIN} to abstain")
     try:
         array = np.asarray(vote)
-    except (TypeError, ValueError) as error:
+    except (TypeError, ValueError, RuntimeError) as error:  # PyTorch raises the last
         raise InvalidVoteError(f"vote is not an array: {error}") from error
     if array.size > MAXIMUM_PROBE_COUNT:
         raise InvalidVoteError(f"vote has {array.size} values; the limit is {MAXIMUM_PROBE_COUNT}")
@@ -362,6 +397,12 @@ def load_vote(path: Path) -> Vector:
     except Exception as error:  # NumPy raises many types for a damaged header
         raise InvalidVoteError(f"{path} is not a .npy file with a vote: {error}") from error
     return vote
+
+
+def _convert_seconds(name: str, value: object) -> float:
+    if not isinstance(value, numbers.Real):
+        raise ClientError(f"{name} is {value!r}; expected a number of seconds")
+    return float(value)
 
 
 def _parse_labels(content: bytes) -> Vector:

@@ -3,6 +3,9 @@
 import contextlib
 import datetime
 import logging
+import queue
+import select
+import sys
 import threading
 from collections import Counter
 from collections.abc import Iterator
@@ -10,6 +13,8 @@ from collections.abc import Iterator
 import msgspec
 
 WARNINGS_PER_EVENT_AND_MINUTE = 20
+MAX_QUEUED_RECORD_COUNT = 10_000
+FLUSH_TIMEOUT_SECONDS = 2.0
 
 _logger = logging.getLogger("tallynet")
 
@@ -30,28 +35,48 @@ def configure_logging(peer: int) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(peer))
     handler.addFilter(WarningRateLimit())
+    handler.addFilter(_is_stderr_writable)
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def _is_stderr_writable(_: logging.LogRecord) -> bool:
+    """A pipe that nobody reads costs log lines, and does not block the event loop."""
+    return sys.stderr is not None and bool(select.select([], [sys.stderr], [], 0)[1])
 
 
 @contextlib.contextmanager
 def adapt_thread_logs(peer: int) -> Iterator[None]:
-    """Prepare this thread's records for the handlers of an application, which print no fields."""
+    """Prepare this thread's records for the handlers of an application, which print no fields.
+
+    Another thread calls those handlers. They can block, as while a signal handler has interrupted
+    a logging call, and waits for this thread to end.
+    """
     thread, rate_limit = threading.get_ident(), WarningRateLimit()
+    records: queue.SimpleQueue[logging.LogRecord | None] = queue.SimpleQueue()
+
+    def handle_records() -> None:
+        for record in iter(records.get, None):
+            _logger.handle(record)
 
     def adapt_record(record: logging.LogRecord) -> bool:
         if threading.get_ident() != thread:
             return True
-        if not rate_limit.filter(record):
+        if not rate_limit.filter(record) or records.qsize() >= MAX_QUEUED_RECORD_COUNT:
             return False
         fields = (f" {name}={value!r}" for name, value in getattr(record, "fields", {}).items())
         record.msg = f"peer {peer}: {record.msg}{''.join(fields)}"
-        return True
+        records.put(record)
+        return False
 
+    handler_thread = threading.Thread(target=handle_records, name="logging", daemon=True)
+    handler_thread.start()
     _logger.addFilter(adapt_record)
     try:
         yield
     finally:
         _logger.removeFilter(adapt_record)
+        records.put(None)
+        handler_thread.join(FLUSH_TIMEOUT_SECONDS)
 
 
 class JsonFormatter(logging.Formatter):

@@ -12,6 +12,7 @@ import hmac
 import secrets
 from collections.abc import Iterable
 
+API_HOST = "127.0.0.1"
 CHALLENGE_HEADER = "Tallynet-Challenge"
 PROOF_HEADER = "Tallynet-Proof"
 

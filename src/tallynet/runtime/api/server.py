@@ -6,9 +6,9 @@ from collections.abc import AsyncIterator
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.connection import Connection, ConnectionGroup, Handler
+from tallynet.runtime.api.proof import API_HOST as API_HOST
 from tallynet.runtime.event_loop import start_server
 
-API_HOST = "127.0.0.1"
 _LISTEN_BACKLOG = 1_024
 
 
