@@ -100,8 +100,10 @@ def train_learner(tmp_path, free_ports):
 
 
 def test_sklearn_learner(train_learner):
-    task = Task(PROBES, class_count=10, probe_count=len(PROBES))
-    learner = SklearnLearner(LogisticRegression(), FEATURES, TARGETS, evidence_radius=math.inf)
+    task = Task(PROBES, class_count=10, probe_count=len(PROBES), class_names=range(10))
+    learner = SklearnLearner(
+        LogisticRegression(), FEATURES, TARGETS, task=task, evidence_radius=math.inf
+    )
     assert train_learner(learner, task) == [3, 8]
     assert learner.estimator.predict(FEATURES).tolist() == TARGETS.tolist()
 
@@ -142,6 +144,8 @@ def test_torch_learner_with_a_bridge(train_learner):
     torch.manual_seed(0)
     module = torch.nn.Linear(2, 10)
     bridge = Bridge(describe_module(module), stripe_count=1)
-    task = Task(PROBES, class_count=10, probe_count=len(PROBES), bridge=bridge)
-    labels = train_learner(TorchLearner(module, FEATURES, TARGETS), task)
+    task = Task(
+        PROBES, class_count=10, probe_count=len(PROBES), class_names=range(10), bridge=bridge
+    )
+    labels = train_learner(TorchLearner(module, FEATURES, TARGETS, task=task), task)
     assert max(labels[len(PROBES) :]) >= 0

@@ -75,15 +75,20 @@ def test_peers_with_different_classes_number_them_equally(create_learner):
 
 
 @pytest.mark.parametrize(("classes", "class_count"), [([0, 2], 4), ([0, 1], 2)])
-def test_task_without_class_names_is_reported(caplog, classes, class_count):
-    create_sklearn_learner(*sample_clusters(classes, 3)).check_task(Task(PROBES, class_count))
+def test_task_without_class_names_is_refused_unless_the_learner_resumes(
+    caplog, classes, class_count
+):
+    learner = create_sklearn_learner(*sample_clusters(classes, 3))
+    with pytest.raises(ValueError, match="needs a task with class_names"):
+        learner.check_task(Task(PROBES, class_count))
+    learner.check_task(Task(PROBES, class_count), has_checkpoint=True)
     assert "no class_names" in caplog.text
 
 
 def test_indices_of_a_local_encoder_are_refused_unless_the_learner_resumes():
     features, classes = sample_clusters([1, 3], 3)
     learner = create_sklearn_learner(features, np.unique(classes, return_inverse=True)[1])
-    with pytest.raises(ValueError, match=r"classes 0 to 1 of 4.*class_names=range\(4\)"):
+    with pytest.raises(ValueError, match=r"needs a task with class_names.*class_names=range\(4\)"):
         learner.check_task(Task(PROBES, 4))
     learner.check_task(Task(PROBES, 4), has_checkpoint=True)
 

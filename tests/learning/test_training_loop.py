@@ -1,6 +1,7 @@
 """The loop against an in-memory peer whose failures a test controls."""
 
 import itertools
+import os
 import stat
 from dataclasses import replace
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning import Bridge, FeatureLearner, Task, TrainingLoop, training_loop
 from tallynet.learning.bridge import Architecture
+from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tallynet.learning.training_loop import LearnerError
 from tallynet.protocol.interface import RoundRecord
 from tallynet.protocol.records.progress import Progress
@@ -29,6 +31,7 @@ class InMemoryPeer:
     def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
         counts = {"always_on_count": 10, "target_vote_count": 6, "progress": Progress(0, 6, 10, "")}
         settings = structs.asdict(task.create_settings()) | counts | {"intermittent": False}
+        settings |= {"state": "ready", "cause": "none"}
         settings |= status_changes
         self.status = SimpleNamespace(
             peer=0, last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
@@ -37,6 +40,7 @@ class InMemoryPeer:
         self.submitted_rounds = []
         self.errors = {"submit_vote": [], "get_labels": []}
         self.participants = [0]
+        self.chain_name = "first"
 
     def get_status(self):
         return self.status
@@ -54,7 +58,7 @@ class InMemoryPeer:
             raise self.errors["get_labels"].pop(0)
         return np.full(self.status.probe_count, round_number, np.int32)
 
-    def get_record(self, round_number):
+    def get_record(self, round_number, timeout=0):
         return RoundRecord(
             round=round_number,
             state="final",
@@ -62,6 +66,7 @@ class InMemoryPeer:
             aborted_attempts=[],
             registered_count=1,
             participants=self.participants,
+            decision_hash=f"{self.chain_name} {round_number}",
         )
 
 
@@ -125,7 +130,7 @@ def test_late_learner_votes_in_the_open_round_and_distills_the_missed_ones_once(
     loop.run_until(7)
     assert (learner.distilled_rounds, peer.submitted_rounds) == ([1, 2, 5, 6, 7], [6, 6, 7])
     assert stat.S_IMODE(checkpoint_path.stat().st_mode) == 0o600
-    assert list(checkpoint_path.parent.iterdir()) == [checkpoint_path]
+    assert sorted(os.listdir(checkpoint_path.parent)) == [".model.npz.lock", "model.npz"]
 
 
 @pytest.mark.parametrize("failing_round", [1, 2])
@@ -150,7 +155,7 @@ def test_failed_checkpoint_write_keeps_the_previous_checkpoint(checkpoint_path, 
         loop.run_round()
     restarted = TrainingLoop(RecordingLearner(), TASK, InMemoryPeer(), checkpoint_path)
     assert loop.completed_round == restarted.completed_round == 1
-    assert list(checkpoint_path.parent.iterdir()) == [checkpoint_path]
+    assert sorted(os.listdir(checkpoint_path.parent)) == [".model.npz.lock", "model.npz"]
 
 
 def test_vote_is_submitted_again_until_the_labels_arrive(checkpoint_path):
@@ -329,6 +334,8 @@ def test_learner_with_permuted_classes_distills_nothing_also_after_a_restart(che
 
     probes = np.arange(40)[:, None]
     task = Task(probes, class_count=2)
+    header = CheckpointHeader("PermutedLearner", task.compute_digest(), "a", 0)
+    save_checkpoint(checkpoint_path, PermutedLearner(probes, probes[:, 0] % 2), header)
     for last_final_round in (0, 1):
         peer = InMemoryPeer(last_final_round, task=task)
         peer.get_labels = lambda *_: probes[:, 0] % 2

@@ -1,17 +1,21 @@
 """`tallynet learn`: next-word models on text files."""
 
-import contextlib
 import itertools
 import logging
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 import numpy as np
 
-from tallynet.cli.learn_models import create_format_1_model, create_keyboard, import_torch
+from tallynet.cli.learn_models import (
+    create_format_1_model,
+    create_keyboard,
+    import_torch,
+    watch_format_1_text,
+)
 from tallynet.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
@@ -23,19 +27,20 @@ from tallynet.cli.options import (
 from tallynet.client import Client
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT
-from tallynet.learning.checkpoint import restore_checkpoint, save_checkpoint
+from tallynet.learning.checkpoint import lock_checkpoint, restore_checkpoint, save_checkpoint
 from tallynet.learning.keyboard import task as keyboard_task
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
 from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT, normalize_text
 from tallynet.learning.learner import State
+from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
 from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
-from tallynet.runtime.directory import CONFIG_NAME
+from tallynet.runtime.directory import KEY_NAME
 from tallynet.runtime.files import lock_exclusively, replace_file
 from tallynet.tally.vector import ABSTAIN
 
@@ -202,16 +207,27 @@ def train_model(
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     client = Client.from_peer_directory(peer_directory)
     message = f"another `learn train` uses the peer in {peer_directory}; a peer has one vote"
-    with lock_exclusively(peer_directory / CONFIG_NAME, message), _lock_checkpoint(checkpoint_path):
-        task, model = read_text_task(task_path), None
+    target_path = checkpoint_path.resolve()  # a link may change while the lock is held
+    # The key is the only file of a peer directory that no command replaces.
+    with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
+        task = read_text_task(task_path)
+        learner: Keyboard | NextWordModel
         if isinstance(task, Task):
-            model = create_format_1_model(
-                model_name, task, text_path, checkpoint_path.exists(), votes_on_every_probe
+            learner, watcher = watch_format_1_text(
+                model_name, task, text_path, target_path.exists(), votes_on_every_probe
             )
         elif votes_on_every_probe:
             raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
-        learner = model or create_keyboard(model_name, task, text_path)
-        loop = TrainingLoop(learner, task, client, checkpoint_path, timeout_seconds=timeout)
+        else:
+            learner, watcher = create_keyboard(model_name, task, text_path), None
+        loop = TrainingLoop(
+            learner,
+            task,
+            client,
+            target_path,
+            timeout_seconds=timeout,
+            prepare_vote=watcher.reload_text if watcher else lambda: None,
+        )
         while loop.completed_round < last_round:
             click.echo(_format_outcome(loop.run_round(last_round), task.bridge is not None))
             if isinstance(learner, Keyboard):
@@ -272,7 +288,8 @@ def predict_words(
     task, prefix = read_text_task(task_path), normalize_text(prefix)
     messages = read_lines([contexts_path]) if contexts_path else [" ".join(words)]
     if isinstance(task, Task):
-        model = create_format_1_model(model_name, task, text_path, checkpoint_path is not None)
+        examples = Vocabulary(task).encode_examples(read_lines([text_path]))
+        model = create_format_1_model(model_name, task, examples, checkpoint_path is not None)
         if checkpoint_path is not None:
             restore_checkpoint(checkpoint_path, model, task.compute_digest())
         rows = Vocabulary(task).suggest_words(model, messages, word_count, prefix)
@@ -330,10 +347,11 @@ def roll_back_model(
 ) -> None:
     """Return to the model before the current one, until a later round has a better one."""
     keyboard = create_keyboard(model_name, read_text_task(task_path), text_path)
-    with _lock_checkpoint(checkpoint_path):
-        header = restore_checkpoint(checkpoint_path, keyboard, keyboard.task.compute_digest())
+    target_path = checkpoint_path.resolve()
+    with lock_checkpoint(target_path):
+        header = restore_checkpoint(target_path, keyboard, keyboard.task.compute_digest())
         keyboard.roll_back()
-        save_checkpoint(checkpoint_path, keyboard, header)
+        save_checkpoint(target_path, keyboard, header)
     click.echo(f"{checkpoint_path} now uses the labels to round {keyboard.label_round}.")
 
 
@@ -367,18 +385,6 @@ def _check_new_file(path: Path) -> None:
         raise OperatorError(f"{path} already exists")
     if not os.access(path.parent, os.W_OK):
         raise OperatorError(f"cannot write {path}: {path.parent} is not a writable directory")
-
-
-@contextlib.contextmanager
-def _lock_checkpoint(path: Path) -> Iterator[None]:
-    """The lock is on another file, because each round replaces the checkpoint."""
-    lock_path = path.with_name(f".{path.name}.lock")
-    try:
-        lock_path.touch()
-    except OSError as error:
-        raise OperatorError(f"cannot write checkpoint {path}: {error.strerror}") from error
-    with lock_exclusively(lock_path, f"a running `learn train` uses the checkpoint {path}"):
-        yield
 
 
 def _create_progress_reporter(name: str) -> Callable[[int, int], None]:

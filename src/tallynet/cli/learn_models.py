@@ -10,9 +10,9 @@ from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.keyboard.neural import NeuralKeyboard
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.neural_model import PRIVATE_EPOCH_COUNT, NeuralModel
-from tallynet.learning.next_word import NextWordModel
+from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
-from tallynet.learning.text import read_lines
+from tallynet.learning.text import TextWatcher, read_lines
 from tallynet.learning.text_task import Vocabulary
 
 
@@ -36,13 +36,12 @@ def create_keyboard(
 def create_format_1_model(
     model_name: str,
     task: Task,
-    text_path: Path,
+    examples: Examples,
     has_checkpoint: bool,
     votes_on_every_probe: bool = False,
 ) -> NextWordModel:
     if model_name == "pretrained":
         raise OperatorError("the task has no pretrained network; build it with --pretrain")
-    examples = Vocabulary(task).encode_examples(read_lines([text_path]))
     if model_name == "count":
         return CountModel(task.class_count, examples, votes_on_every_probe=votes_on_every_probe)
     return NeuralModel(
@@ -51,6 +50,27 @@ def create_format_1_model(
         votes_on_every_probe=votes_on_every_probe,
         private_epoch_count=0 if has_checkpoint else PRIVATE_EPOCH_COUNT,
     )
+
+
+def watch_format_1_text(
+    model_name: str, task: Task, text_path: Path, has_checkpoint: bool, votes_on_every_probe: bool
+) -> tuple[NextWordModel, TextWatcher]:
+    """Return the model, and the watcher that replaces its examples."""
+    model: NextWordModel | None = None
+
+    def load_text(path: Path | None) -> None:
+        nonlocal model
+        examples = Vocabulary(task).encode_examples(read_lines([path] if path else []))
+        if model is None:
+            model = create_format_1_model(
+                model_name, task, examples, has_checkpoint, votes_on_every_probe
+            )
+        else:
+            model.set_examples(examples)
+
+    watcher = TextWatcher(text_path, load_text)
+    assert model is not None
+    return model, watcher
 
 
 def import_torch(

@@ -1,19 +1,24 @@
 """A learner's state and the last round that it has distilled, in one atomically replaced file."""
 
+import contextlib
 import io
+import threading
 import zipfile
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Final
 
 import msgspec
 import numpy as np
 
 from tallynet.errors import OperatorError
 from tallynet.learning.learner import State, Stateful
-from tallynet.runtime.files import replace_file
+from tallynet.runtime.files import lock_exclusively, replace_file
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."
+_FORMAT_VERSION: Final = 2
+_held_locks: set[tuple[int, Path]] = set()  # thread identifier and lock file
 
 
 class CheckpointHeader(msgspec.Struct, frozen=True):
@@ -21,12 +26,41 @@ class CheckpointHeader(msgspec.Struct, frozen=True):
     task_digest: str
     network_digest: str
     round: int  # the last one that the learner has distilled
-    format_version: Literal[1] = 1
+    # Of the decision that made `round` final, which fixes all earlier ones. Format 1 has none.
+    decision_hash: str | None = None
+    format_version: int = _FORMAT_VERSION
+
+
+@contextlib.contextmanager
+def lock_checkpoint(path: Path) -> Iterator[None]:
+    """Exclude other writers, by whichever path they reach the file. A thread may nest the lock.
+
+    The lock is on another file, because each round replaces the checkpoint.
+    """
+    target = path.resolve()
+    lock_path = target.with_name(f".{target.name}.lock")
+    if (key := (threading.get_ident(), lock_path)) in _held_locks:
+        yield
+        return
+    try:
+        lock_path.touch()
+    except OSError as error:
+        raise OperatorError(f"cannot write checkpoint {path}: {error.strerror}") from error
+    message = (
+        f"a running `learn train`, `learn rollback` or TrainingLoop uses the checkpoint {path}"
+    )
+    with lock_exclusively(lock_path, message):
+        try:
+            _held_locks.add(key)
+            yield
+        finally:
+            _held_locks.discard(key)
 
 
 def save_checkpoint(path: Path, learner: Stateful, header: CheckpointHeader) -> None:
     """Write an .npz archive that only its owner can read. A crash leaves the old or the new one."""
     arrays = {_STATE_PREFIX + name: array for name, array in learner.get_state().items()}
+    header = msgspec.structs.replace(header, format_version=_FORMAT_VERSION)
     arrays[_HEADER_NAME] = np.array(msgspec.json.encode(header))
     archive = io.BytesIO()
     np.savez(archive, allow_pickle=False, **arrays)
@@ -35,21 +69,39 @@ def save_checkpoint(path: Path, learner: Stateful, header: CheckpointHeader) -> 
 
 def restore_checkpoint(path: Path, learner: Stateful, task_digest: str) -> CheckpointHeader:
     """Give `learner` the state in `path`, if it was saved for the same task and learner type."""
+    header, state = read_matching_checkpoint(path, learner, task_digest)
+    apply_state(path, learner, state)
+    return header
+
+
+def read_matching_checkpoint(
+    path: Path, learner: Stateful, task_digest: str
+) -> tuple[CheckpointHeader, State]:
+    """Refuse a checkpoint of another task or learner type. `learner` is not changed."""
     header, state = _read_checkpoint(path)
+    if header.format_version > _FORMAT_VERSION:
+        raise OperatorError(
+            f"checkpoint {path} has format version {header.format_version}; "
+            f"this release reads up to {_FORMAT_VERSION}"
+        )
     for name, saved, expected in (
         ("task digest", header.task_digest, task_digest),
         ("learner type", header.learner_type, type(learner).__name__),
     ):
         if saved != expected:
             raise OperatorError(f"checkpoint {path} has {name} {saved}; expected {expected}")
+    return header, state
+
+
+def apply_state(path: Path, learner: Stateful, state: State) -> None:
+    """Give `learner` the `state` that was read from `path`."""
     try:
         learner.set_state(state)
     except Exception as error:
         raise OperatorError(
-            f"checkpoint {path} does not fit this {header.learner_type}: "
+            f"checkpoint {path} does not fit this {type(learner).__name__}: "
             f"{type(error).__name__}: {error}"
         ) from error
-    return header
 
 
 def _read_checkpoint(path: Path) -> tuple[CheckpointHeader, State]:

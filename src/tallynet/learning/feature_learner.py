@@ -22,9 +22,10 @@ _logger = logging.getLogger(__name__)
 class FeatureLearner(abc.ABC):
     """Abstains far from the private rows, and fits those rows plus the latest labels.
 
-    `targets` are among the `class_names` of `task`, which numbers them equally on every peer. If
-    there are no such names, they are class indices. The constructor fits the private rows; a
-    learner without any always abstains. `evidence_radius=math.inf` votes on every probe.
+    `targets` are among the `class_names` of `task`, which numbers them equally on every peer. Only
+    a learner that resumes from a checkpoint may have class indices. The constructor fits the
+    private rows; a learner without any always abstains. `evidence_radius=math.inf` votes on every
+    probe.
     """
 
     def __init__(
@@ -82,7 +83,12 @@ class FeatureLearner(abc.ABC):
         self._check_private_data(task)
         if not task.class_names:
             if not has_checkpoint:
-                _check_numbering(self._targets, task.class_count)
+                raise ValueError(
+                    f"a new {type(self).__name__} needs a task with class_names, so that all peers "
+                    "number their classes equally: use Task(probes, class_names=...), and give the "
+                    "learner task=task. If all peers share their numbers, "
+                    f"class_names=range({task.class_count}) fits the same network"
+                )
             _logger.warning(
                 "the task has no class_names, so nothing verifies that all peers number their "
                 "classes equally; use Task(probes, class_names=...) for a new network"
@@ -100,15 +106,18 @@ class FeatureLearner(abc.ABC):
     def predict_vote(self, probes: Array) -> Array:
         probes = convert_features("probes", probes)
         has_evidence = self._evidence.has_evidence(probes)
+        vote = np.full(len(probes), ABSTAIN, np.int64)
         if not has_evidence.any():
-            return np.full(len(probes), ABSTAIN)
-        classes = np.asarray(self.predict_classes(probes))
-        if classes.dtype.kind not in "iu" or classes.shape != (len(probes),):
+            return vote
+        # The model never sees the other probes, on which an encoder may raise.
+        classes = np.asarray(self.predict_classes(probes[has_evidence]))
+        if classes.dtype.kind not in "iu" or classes.shape != (has_evidence.sum(),):
             raise ValueError(
                 f"predict_classes returned dtype {classes.dtype} and shape {classes.shape}; "
-                f"expected {len(probes)} integer class indices"
+                f"expected {has_evidence.sum()} integer class indices"
             )
-        return np.where(has_evidence, classes.astype(np.int64), ABSTAIN)
+        vote[has_evidence] = classes
+        return vote
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         has_label = labels != ABSTAIN
@@ -135,17 +144,6 @@ class FeatureLearner(abc.ABC):
             raise ValueError(
                 f"targets contains {self._targets.max()}; expected 0 to {task.class_count - 1}"
             )
-
-
-def _check_numbering(targets: Array, class_count: int) -> None:
-    """An encoder that is fitted to a subset of the classes numbers them from 0, without gaps."""
-    count = len(np.unique(targets))
-    if 0 < count < class_count and targets.max() == count - 1:
-        raise ValueError(
-            f"targets has exactly the classes 0 to {count - 1} of {class_count}, as if this peer "
-            "had numbered only its own; use Task(probes, class_names=...) and task=task. If all "
-            f"peers share these numbers, class_names=range({class_count}) fits the same network"
-        )
 
 
 def _find_cycle(vote: Array, labels: Array) -> dict[int, int]:

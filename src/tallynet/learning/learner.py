@@ -1,12 +1,15 @@
 """The interface between a model and the training loop."""
 
-from collections.abc import Iterable, Mapping
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
 State = Mapping[str, Array]
+
+ROUND_BATCH_SIZE = 200  # bounds the labels in memory
 
 
 class Stateful(Protocol):
@@ -36,6 +39,12 @@ class RoundLabels(NamedTuple):
     count_exponents: Array
 
 
+def batch_rounds(rounds: Iterable[RoundLabels]) -> Iterator[list[RoundLabels]]:
+    iterator = iter(rounds)
+    while batch := list(itertools.islice(iterator, ROUND_BATCH_SIZE)):
+        yield batch
+
+
 @runtime_checkable
 class ScheduledLearner(Stateful, Protocol):
     """A learner that derives each round's probes from its task and the previous round's labels."""
@@ -44,4 +53,7 @@ class ScheduledLearner(Stateful, Protocol):
         """Return the vote for the round after `previous`, or for round 1."""
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
-        """Learn from the consecutive `rounds` that follow `previous`."""
+        """Learn from the consecutive `rounds` that follow `previous`.
+
+        Each is fetched, and its bridge rows merged, when the iteration reaches it.
+        """

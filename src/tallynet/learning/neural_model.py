@@ -48,13 +48,17 @@ class NeuralModel:
         private_epoch_count: int = PRIVATE_EPOCH_COUNT,
     ) -> None:
         self._class_count = class_count
-        self._examples = examples
         self._voter = CountModel(class_count, examples, votes_on_every_probe=votes_on_every_probe)
-        bigram_keys = append_words(examples.contexts[:, 1], examples.targets)
-        self._bigrams = SparseCounts.from_keys(bigram_keys)
+        self.set_examples(examples)
         self.embeddings = Embeddings(class_count)
         for _ in range(private_epoch_count):
             self.embeddings.train_epoch(examples)
+
+    def set_examples(self, examples: Examples) -> None:
+        self._examples = examples
+        self._voter.set_examples(examples)
+        bigram_keys = append_words(examples.contexts[:, 1], examples.targets)
+        self._bigrams = SparseCounts.from_keys(bigram_keys)
 
     def predict_vote(self, probes: Array) -> Array:
         return self._voter.predict_vote(probes)

@@ -25,6 +25,9 @@ def concatenate_examples(parts: Iterable[Examples]) -> Examples:
 class NextWordModel(Learner, Protocol):
     """A learner whose probes are two-word contexts."""
 
+    def set_examples(self, examples: Examples) -> None:
+        """Replace the private data, and keep what the labels have taught."""
+
     def predict_words(self, contexts: Array) -> Array:
         """Return the most likely next word for each context, without abstaining."""
 

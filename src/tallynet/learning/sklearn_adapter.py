@@ -1,5 +1,6 @@
 """A learner for any scikit-learn classifier. It needs the `sklearn` extra."""
 
+import copy
 from typing import Any
 
 import numpy as np
@@ -37,8 +38,9 @@ class SklearnLearner(FeatureLearner):
         self.estimator = estimator.fit(features, targets)
 
     def predict_classes(self, features: Array) -> Array:
-        self._check_scores(features)
-        return np.asarray(self.estimator.predict(features))
+        # Each call gets its own copy, because a transformer may change its input in place.
+        self._check_scores(copy.deepcopy(features))
+        return np.asarray(self.estimator.predict(copy.deepcopy(features)))
 
     def _check_scores(self, features: Array) -> None:
         """`predict` takes an argmax, which turns NaN scores into the lowest class that has one."""

@@ -1,10 +1,12 @@
 """Text files, in which each line is one message."""
 
 import functools
-from collections.abc import Iterable, Iterator
+import logging
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from tallynet.errors import OperatorError
+from tallynet.learning.file_versions import compute_file_version
 
 # Classes 0 and 1 of every vocabulary. They are never suggested.
 MARKERS = ("<unknown>", "<start>")
@@ -12,6 +14,33 @@ UNKNOWN_CLASS, START_CLASS = range(len(MARKERS))
 # A label with fewer votes could publish what one person typed.
 DEFAULT_MINIMUM_LABEL_VOTES = 3
 MAXIMUM_LINE_LENGTH = 2**24
+
+_logger = logging.getLogger(__name__)
+
+
+class TextWatcher:
+    """Calls `load_text` with `path` when its content has changed, or None if it is unreadable.
+
+    The constructor makes the first call, and raises if `path` is unreadable.
+    """
+
+    def __init__(self, path: Path, load_text: Callable[[Path | None], None]) -> None:
+        self._path = path.absolute()
+        self._load_text = load_text
+        self._version: bytes | None = compute_file_version(path)  # None without a text
+        load_text(path)
+
+    def reload_text(self) -> None:
+        """An unreadable file counts as empty, because the user may have deleted its old text."""
+        try:
+            if (version := compute_file_version(self._path)) != self._version:
+                self._load_text(self._path)
+                self._version = version
+        except (OSError, OperatorError) as error:
+            _logger.warning("using no private text until it is readable: %s", error)
+            if self._version is not None:
+                self._load_text(None)
+                self._version = None
 
 
 def read_lines(paths: Iterable[Path]) -> Iterator[str]:

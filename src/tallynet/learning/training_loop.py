@@ -4,7 +4,9 @@ The loop runs in the learner's process and reaches its peer only through the HTT
 training or a failing learner therefore cannot affect the peer's work for the other peers.
 """
 
+import collections
 import contextlib
+import copy
 import logging
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -17,9 +19,24 @@ from msgspec.structs import replace
 from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Mergeable
-from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
+from tallynet.learning.checkpoint import (
+    CheckpointHeader,
+    apply_state,
+    lock_checkpoint,
+    read_matching_checkpoint,
+    save_checkpoint,
+)
 from tallynet.learning.feature_learner import FeatureLearner
-from tallynet.learning.learner import Array, Learner, RoundLabels, ScheduledLearner, Stateful
+from tallynet.learning.file_versions import compute_file_version
+from tallynet.learning.learner import (
+    Array,
+    Learner,
+    RoundLabels,
+    ScheduledLearner,
+    State,
+    Stateful,
+    batch_rounds,
+)
 from tallynet.learning.task import BaseTask, Task
 from tallynet.protocol.interface import RoundRecord
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
@@ -28,7 +45,6 @@ DEFAULT_TIMEOUT_SECONDS = 3600.0
 LONG_ROUND_TIMEOUT_SECONDS = 7 * 86_400.0
 REQUEST_TIMEOUT_SECONDS = 30.0
 RETRY_DELAY_SECONDS = 0.5
-MAXIMUM_CATCH_UP_ROUND_COUNT = 200  # bounds the labels in memory
 
 _TRANSIENT_ERRORS = (
     api.PeerUnreachableError,
@@ -43,6 +59,14 @@ _logger = logging.getLogger(__name__)
 
 class LearnerError(OperatorError):
     """The learner raised an exception, which is `__cause__`, or returned an invalid vote."""
+
+
+class ChainMismatchError(OperatorError):
+    """The checkpoint has distilled a round that the peer's chain of decisions does not have."""
+
+
+class PeerTimeoutError(OperatorError):
+    """A wait for the peer exceeded the loop's timeout."""
 
 
 class RoundOutcome(NamedTuple):
@@ -64,7 +88,10 @@ class TrainingLoop:
 
     `timeout_seconds` limits each wait for the peer, also for its start. The default is one hour;
     where rounds wait for intermittent peers or a participation target, a round may take 7 days.
-    `report_acknowledgement` may be called more than once per round.
+    `report_acknowledgement` may be called more than once per round. `prepare_vote` is called before
+    each vote is computed.
+
+    The checkpoint is locked while a round runs. One that changes between two calls is loaded again.
     """
 
     def __init__(
@@ -76,35 +103,36 @@ class TrainingLoop:
         *,
         timeout_seconds: float | None = None,
         report_acknowledgement: Callable[[api.Acknowledgement], None] = lambda _: None,
+        prepare_vote: Callable[[], None] = lambda: None,
     ) -> None:
         self._learner = learner
         self._steps = _adapt_learner(learner, task, Path(checkpoint_path).exists())
         self._task = task
         self._client = client
-        self._checkpoint_path = Path(checkpoint_path)
+        self._checkpoint_path = Path(checkpoint_path).resolve()
+        self._has_default_timeout = timeout_seconds is None
         self._timeout_seconds = (
             DEFAULT_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds
         )
         self._report_acknowledgement = report_acknowledgement
+        self._prepare_vote = prepare_vote
         self._vote: _Vote | None = None
-        self._recent_labels: dict[int, RoundLabels] = {}  # with the probes of the bridge
+        # Of the checkpoint whose state the learner has. None during and after a partial update.
+        self._checkpoint_version: bytes | None = None
 
-        status = self._status = self._retry_request("the peer has no status", client.get_status)
+        # Only its constant fields are used, which a peer that is catching up also knows.
+        status = self._status = self._retry_request("the peer has no status", self._request_status)
         _check_task(task, status)
-        if timeout_seconds is None and _has_long_rounds(status):
-            self._timeout_seconds = LONG_ROUND_TIMEOUT_SECONDS
         self._mergeable = _select_mergeable(learner, task)
-        task_digest, network_digest = status.task_digest, status.genesis_digest
-        if self._checkpoint_path.exists():
-            self._header = restore_checkpoint(self._checkpoint_path, learner, task_digest)
-        else:
-            self._header = CheckpointHeader(type(learner).__name__, task_digest, network_digest, 0)
-            save_checkpoint(self._checkpoint_path, learner, self._header)
-        if self._header.network_digest != network_digest:
-            raise OperatorError(
-                f"checkpoint {checkpoint_path} belongs to network {self._header.network_digest}; "
-                f"the peer belongs to {network_digest}"
-            )
+        self._header = CheckpointHeader(
+            type(learner).__name__, status.task_digest, status.genesis_digest, 0
+        )
+        if not self._checkpoint_path.exists():
+            with lock_checkpoint(self._checkpoint_path):
+                if not self._checkpoint_path.exists():
+                    self._save_learner(self._header)
+                    return
+        self._resume_learner()
 
     @property
     def completed_round(self) -> int:
@@ -112,8 +140,11 @@ class TrainingLoop:
         return self._header.round
 
     def run_until(self, last_round: int) -> None:
-        while self.completed_round < last_round:
-            self.run_round(last_round)
+        if self.completed_round < last_round:
+            with lock_checkpoint(self._checkpoint_path):
+                self._synchronize_learner()
+                while self.completed_round < last_round:
+                    self.run_round(last_round)
 
     def run_round(self, last_round: int | None = None) -> RoundOutcome:
         """Complete the next round. After an exception, calling it again is safe.
@@ -121,52 +152,152 @@ class TrainingLoop:
         With `last_round`, a learner that is behind first votes in the open round, and then distills
         all final rounds at once. Neither goes beyond `last_round`.
         """
-        first_round = self.completed_round + 1
-        last_round = max(first_round, last_round or 0)
-        status = self._retry_round_request(first_round, self._client.get_status)
-        open_round = status.last_final_round + 1
+        with lock_checkpoint(self._checkpoint_path):
+            self._synchronize_learner()
+            first_round = self.completed_round + 1
+            return self._complete_rounds(first_round, max(first_round, last_round or 0))
+
+    def _complete_rounds(self, first_round: int, last_round: int) -> RoundOutcome:
+        final_round = self._get_last_final_round()
         seconds_to_labels = None
-        if open_round <= first_round:
+        if final_round < first_round:
             vote = self._create_vote(first_round)
             start_time = time.monotonic()
             self._fetch_labels(first_round, vote)
             seconds_to_labels = time.monotonic() - start_time
-        elif open_round <= last_round:
-            vote = self._create_vote(open_round)
-            self._retry_round_request(open_round, lambda: self._submit_vote(vote, timeout=0))
+            # A peer that was paused or cut off may since have received several decisions.
+            final_round = self._get_last_final_round() if first_round < last_round else 0
+            is_behind = final_round > first_round
+        else:
+            is_behind = True
+        if is_behind and final_round < last_round:
+            vote = self._create_vote(final_round + 1)
+            self._retry_round_request(vote.round, lambda: self._submit_vote(vote, timeout=0))
 
-        stop = min(open_round, last_round + 1, first_round + MAXIMUM_CATCH_UP_ROUND_COUNT)
-        numbers = range(first_round, max(stop, first_round + 1))
-        results = [self._fetch_labels(number) for number in numbers]
+        numbers = range(first_round, max(first_round, min(final_round, last_round)) + 1)
         record = self._get_final_record(numbers[-1])
         self._check_participation(numbers, record)
-        merged_row_count = self._learn_rounds(results)
-        labels = self._remove_bridge_probes(results[-1]).labels
-        return RoundOutcome(record, labels, seconds_to_labels, merged_row_count)
+        labels, merged_row_count = self._learn_rounds(numbers, record)
+        return RoundOutcome(
+            record, labels, None if is_behind else seconds_to_labels, merged_row_count
+        )
 
-    def _learn_rounds(self, results: list[RoundLabels]) -> int:
-        """Return the number of merged rows."""
-        header = replace(self._header, round=results[-1].round)
-        previous = self._fetch_previous_labels(results[0].round)
+    def _learn_rounds(self, numbers: range, last_record: RoundRecord) -> tuple[Array, int]:
+        """Return the labels of the last round, and the number of merged rows."""
+        header = replace(self._header, round=numbers[-1], decision_hash=last_record.decision_hash)
+        previous = self._fetch_previous_labels(numbers[0])
+        labels, merged_row_count = np.zeros(0, np.int32), 0
+
+        def iterate_results() -> Iterator[RoundLabels]:
+            nonlocal labels, merged_row_count
+            for result in map(self._fetch_labels, numbers):
+                # The merges come first, or they would overwrite what the training changes.
+                merged_row_count += self._merge_rows(result)
+                task_result = self._remove_bridge_probes(result)
+                labels = task_result.labels.copy()
+                yield task_result
+            # All labels are of one chain only if both of its ends are unchanged.
+            self._wait_for_chain(self._header)
+            self._wait_for_chain(header)
+
+        source_errors = (LearnerError, PeerTimeoutError, ChainMismatchError, api.ClientError)
+        self._checkpoint_version = None
         try:
-            # The merges come first, or they would overwrite what the training changes.
-            merged_row_count = sum(map(self._merge_rows, results))
-            with _wrap_learner_errors(self._learner, "distill_labels", header.round):
-                self._steps.learn_rounds(previous, map(self._remove_bridge_probes, results))
-            save_checkpoint(self._checkpoint_path, self._learner, header)
+            with _wrap_learner_errors(self._learner, "distill_labels", header.round, source_errors):
+                self._steps.learn_rounds(previous, results := iterate_results())
+            collections.deque(results, maxlen=0)  # the learner may not have reached their end
+            self._save_learner(header)
         except BaseException:
             # Discard the partial update, or a second call would train on these rounds twice.
-            header = restore_checkpoint(self._checkpoint_path, self._learner, header.task_digest)
+            try:
+                self._load_learner(*self._read_checkpoint())
+            except Exception as error:
+                _logger.warning("the rollback failed, and the next call repeats it: %s", error)
             raise
-        finally:
-            self._header = header
-        return merged_row_count
+        return labels, merged_row_count
+
+    def _save_learner(self, header: CheckpointHeader) -> None:
+        save_checkpoint(self._checkpoint_path, self._learner, header)
+        self._header = header
+        self._checkpoint_version = compute_file_version(self._checkpoint_path)
+
+    def _read_checkpoint(self) -> tuple[bytes, CheckpointHeader, State]:
+        path, status = self._checkpoint_path, self._status
+        version = compute_file_version(path)
+        header, state = read_matching_checkpoint(path, self._learner, status.task_digest)
+        if header.network_digest != status.genesis_digest:
+            raise OperatorError(
+                f"checkpoint {path} belongs to network {header.network_digest}; "
+                f"the peer belongs to {status.genesis_digest}"
+            )
+        return version, header, state
+
+    def _load_learner(self, version: bytes, header: CheckpointHeader, state: State) -> None:
+        self._checkpoint_version = None
+        apply_state(self._checkpoint_path, self._learner, state)
+        self._header, self._checkpoint_version = header, version
+
+    def _resume_learner(self) -> None:
+        """A refused checkpoint leaves the learner as it was."""
+        version, header, state = self._read_checkpoint()
+
+        def check_history() -> None:
+            try:
+                # After a restart of all peers, the last round may take a moment to be final again.
+                self._check_chain(header, self._get_request_timeout())
+            except (api.NotFinalError, api.RoundNotOpenError) as error:
+                raise self._describe_mismatch(header, "is not final on this peer") from error
+
+        self._retry_round_request(header.round, check_history)
+        initial_state = copy.deepcopy(dict(self._learner.get_state()))
+        try:
+            self._load_learner(version, header, state)
+        except OperatorError:
+            self._learner.set_state(initial_state)
+            raise
+
+    def _synchronize_learner(self) -> None:
+        """Load the checkpoint after a failed rollback, or after another program has changed it."""
+        if self._checkpoint_version is not None and not self._checkpoint_path.exists():
+            self._save_learner(self._header)
+        elif compute_file_version(self._checkpoint_path) != self._checkpoint_version:
+            version, header, state = self._read_checkpoint()
+            self._wait_for_chain(header)
+            self._load_learner(version, header, state)
+
+    def _wait_for_chain(self, header: CheckpointHeader) -> None:
+        self._retry_round_request(header.round, lambda: self._check_chain(header))
+
+    def _check_chain(self, header: CheckpointHeader, timeout: float = 0) -> None:
+        """Raise unless the peer's chain has the decision that `header` names."""
+        if header.round > 0:
+            record = self._request_final_record(header.round, timeout)
+            if header.decision_hash not in (None, record.decision_hash):
+                raise self._describe_mismatch(header, "has another decision on this peer")
+
+    def _describe_mismatch(self, header: CheckpointHeader, reason: str) -> ChainMismatchError:
+        return ChainMismatchError(
+            f"round {header.round} of checkpoint {self._checkpoint_path} {reason}; if the network "
+            "was restored or started again, train a new learner with a new checkpoint"
+        )
+
+    def _get_last_final_round(self) -> int:
+        def request_round() -> int:
+            status = self._request_status()
+            if status.state != "ready":
+                raise api.CatchingUpError(
+                    503, "catching_up", f"the peer is not ready: {status.cause}"
+                )
+            return status.last_final_round
+
+        return self._retry_round_request(self.completed_round + 1, request_round)
 
     def _create_vote(self, round_number: int) -> _Vote:
         if self._vote is None or self._vote.round != round_number:
             previous = self._fetch_previous_labels(round_number)
             start_time = time.monotonic()
             with _wrap_learner_errors(self._learner, "predict_vote", round_number):
+                self._prepare_vote()
                 vector = api.convert_vote(self._steps.create_vote(previous))
                 if len(vector) != (probe_count := self._task.probe_count):
                     raise VectorLengthError(
@@ -205,7 +336,7 @@ class TrainingLoop:
 
     def _fetch_labels(self, round_number: int, vote: _Vote | None = None) -> RoundLabels:
         """Submit `vote` before each wait: the peer may have restarted with an empty disk."""
-        timeout = min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)
+        timeout = self._get_request_timeout()
 
         def request_labels() -> RoundLabels:
             if vote is not None:
@@ -216,12 +347,13 @@ class TrainingLoop:
                 exponents = self._client.get_count_exponents(round_number, timeout)
             return RoundLabels(round_number, labels, exponents)
 
-        if round_number not in self._recent_labels:
-            result = self._retry_round_request(round_number, request_labels)
-            self._recent_labels = dict([*self._recent_labels.items(), (round_number, result)][-2:])
-        return self._recent_labels[round_number]
+        return self._retry_round_request(round_number, request_labels)
+
+    def _get_request_timeout(self) -> float:
+        return min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)
 
     def _submit_vote(self, vote: _Vote, timeout: float) -> None:
+        self._check_chain(self._header)
         task_digest = self._status.task_digest
         try:
             acknowledgement = self._client.submit_vote(
@@ -260,32 +392,51 @@ class TrainingLoop:
             )
 
     def _get_final_record(self, round_number: int) -> RoundRecord:
-        def request_record() -> RoundRecord:
-            record = self._client.get_record(round_number)
-            if record.state != "final":  # the peer restarted with an old disk since the labels
-                raise api.NotFinalError(404, "not_final", f"round {round_number} is {record.state}")
-            return record
+        return self._retry_round_request(
+            round_number, lambda: self._request_final_record(round_number)
+        )
 
-        return self._retry_round_request(round_number, request_record)
+    def _request_final_record(self, round_number: int, timeout: float = 0) -> RoundRecord:
+        record = self._client.get_record(round_number, timeout)
+        if record.state != "final":  # the peer restarted with an old disk since the labels
+            raise api.NotFinalError(404, "not_final", f"round {round_number} is {record.state}")
+        return record
 
     def _retry_round_request(self, round_number: int, request: Callable[[], _Result]) -> _Result:
         return self._retry_request(f"round {round_number} has no labels", request)
 
     def _retry_request(self, condition: str, request: Callable[[], _Result]) -> _Result:
-        deadline = time.monotonic() + self._timeout_seconds
+        start_time = time.monotonic()
         logged_message = ""
         while True:
             try:
                 return request()
             except _TRANSIENT_ERRORS as error:
-                if time.monotonic() >= deadline:
-                    raise OperatorError(
+                if self._has_default_timeout:  # intermittent peers may join during a wait
+                    with contextlib.suppress(*_TRANSIENT_ERRORS):
+                        self._request_status()
+                if time.monotonic() - start_time >= self._timeout_seconds:
+                    raise PeerTimeoutError(
                         f"{condition} after {self._timeout_seconds:g} s: {error}"
                     ) from error
                 if str(error) != logged_message:  # the peer's message has the cause and its remedy
                     logged_message = str(error)
                     _logger.info("waiting, because %s: %s", condition, error)
                 time.sleep(RETRY_DELAY_SECONDS)
+
+    def _request_status(self) -> api.PeerStatus:
+        status = self._client.get_status()
+        if self._has_default_timeout:
+            self._set_default_timeout(status)
+        return status
+
+    def _set_default_timeout(self, status: api.PeerStatus) -> None:
+        """A peer that is catching up may have an old registry, so it shortens no timeout."""
+        is_ready = status.state == "ready"
+        if _has_long_rounds(status) or (status.intermittent and not is_ready):
+            self._timeout_seconds = LONG_ROUND_TIMEOUT_SECONDS
+        elif is_ready:
+            self._timeout_seconds = DEFAULT_TIMEOUT_SECONDS
 
 
 class _FixedProbeSteps:
@@ -301,12 +452,15 @@ class _FixedProbeSteps:
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
         """Distill once, from the newest label that each probe received."""
-        results = list(rounds)[::-1]
-        rows = np.concatenate([self._task.select_pool_rows(result.round) for result in results])
-        labels = np.concatenate([result.labels for result in results])
-        order = np.argsort(labels == ABSTAIN, kind="stable")
-        indices = np.sort(order[np.unique(rows[order], return_index=True)[1]])
-        probes, labels = self._task.probe_pool[rows[indices]], labels[indices]
+        rows, labels = np.zeros(0, np.int64), np.zeros(0, np.int32)
+        for batch in batch_rounds(rounds):
+            results = batch[::-1]
+            rows = np.concatenate([*(self._task.select_pool_rows(r.round) for r in results), rows])
+            labels = np.concatenate([*(result.labels for result in results), labels])
+            order = np.argsort(labels == ABSTAIN, kind="stable")
+            indices = np.sort(order[np.unique(rows[order], return_index=True)[1]])
+            rows, labels = rows[indices], labels[indices]
+        probes = self._task.probe_pool[rows]
         if previous is None and isinstance(self._learner, FeatureLearner):
             self._learner.check_labels(probes, labels)  # it has fitted only its private rows
         self._learner.distill_labels(probes, labels)
@@ -366,9 +520,16 @@ def _select_mergeable(learner: Stateful, task: BaseTask) -> Mergeable | None:
 
 
 @contextlib.contextmanager
-def _wrap_learner_errors(learner: Stateful, method_name: str, round_number: int) -> Iterator[None]:
+def _wrap_learner_errors(
+    learner: Stateful,
+    method_name: str,
+    round_number: int,
+    unwrapped_types: tuple[type[Exception], ...] = (),
+) -> Iterator[None]:
     try:
         yield
+    except unwrapped_types:
+        raise
     except Exception as error:
         raise LearnerError(
             f"{type(learner).__name__}.{method_name} failed in round {round_number}: "

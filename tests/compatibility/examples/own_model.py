@@ -15,6 +15,6 @@ class NearestNeighbor(FeatureLearner):
 
 
 probes = np.load("probes.npy")
-model = NearestNeighbor(**np.load("private.npz"))
-task = Task(probes, class_count=10, probe_count=len(probes))
+task = Task(probes, class_count=10, probe_count=len(probes), class_names=range(10))
+model = NearestNeighbor(**np.load("private.npz"), task=task)
 TrainingLoop(model, task, Client.from_peer_directory("peer"), "checkpoint.npz").run_until(3)

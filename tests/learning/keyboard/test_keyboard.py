@@ -85,7 +85,7 @@ def test_rollback_returns_to_the_previous_model_once(tmp_path):
         keyboards[0].roll_back()
 
 
-def test_new_text_is_read_and_an_unreadable_file_keeps_the_old(tmp_path, caplog):
+def test_new_text_is_read_and_an_unreadable_file_abstains(tmp_path, caplog):
     task = create_task(tmp_path)
     (keyboard,) = create_keyboards(tmp_path, task, [""])
     assert (keyboard.create_vote(None) == -1).all()
@@ -93,8 +93,10 @@ def test_new_text_is_read_and_an_unreadable_file_keeps_the_old(tmp_path, caplog)
     vote = keyboard.create_vote(None)
     assert {task.words[index] for index in vote[vote >= 0]} == {"see", "you"}
     path.write_bytes("see caf\u00e9".encode()[:-1])
+    assert (keyboard.create_vote(None) == -1).all()
+    assert "using no private text" in caplog.text
+    write_file(tmp_path, "0.txt", "see you")
     np.testing.assert_array_equal(keyboard.create_vote(None), vote)
-    assert "using the previous text" in caplog.text
 
 
 def test_held_out_text_is_not_voted(tmp_path):

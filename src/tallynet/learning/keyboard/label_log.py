@@ -85,8 +85,11 @@ class LabelLog(NamedTuple):
         keys = append_words(hash_contexts(labels.contexts), labels.words)
         return labels.select_rows(np.unique(keys, return_index=True)[1])
 
-    def count_votes(self, last_round: int, minimum_label_votes: int) -> FleetCounts:
-        is_known = self.spelling_rounds <= last_round
+    def count_votes(
+        self, last_round: int, minimum_label_votes: int, last_spelling_round: int | None = None
+    ) -> FleetCounts:
+        """`last_spelling_round` defaults to `last_round`."""
+        is_known = self.spelling_rounds <= (last_spelling_round or last_round)
         word_counts = _estimate_votes(self.spelling_exponents[is_known], minimum_label_votes)
         return FleetCounts(
             count_ngram_votes(self.select_labels(last_round), minimum_label_votes),

@@ -1,7 +1,6 @@
 """One phone's keyboard: it votes, keeps its best model, and suggests words."""
 
 import functools
-import logging
 import math
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -26,12 +25,11 @@ from tallynet.learning.keyboard.tokens import (
     split_held_out,
 )
 from tallynet.learning.keyboard.voter import Voter
-from tallynet.learning.learner import Array, RoundLabels, State
+from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.sparse_counts import WORD_MASK
-from tallynet.learning.text import START_CLASS, read_lines
+from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
-_logger = logging.getLogger(__name__)
 
 
 class Metrics(NamedTuple):
@@ -57,15 +55,16 @@ class _Model(NamedTuple):
     label_round: int
     weights: State  # of the base; empty unless the keyboard trains it
     offsets: Array = np.zeros(len(TABLE_KEYS))
+    # The last round whose elected words it suggests. They have no effect on the perplexity.
+    spelling_round: int = 0
 
 
 class PrivateText:
     """A file with one message per line. Neither votes nor training use its held-out end."""
 
-    def __init__(self, task: KeyboardTask, path: Path) -> None:
+    def __init__(self, task: KeyboardTask, path: Path | None) -> None:
         self._task = task
-        self.version = _get_file_version(path)
-        text = encode_lines(read_lines([path]), task.tokenizer, task.words)
+        text = encode_lines(read_lines([path] if path else []), task.tokenizer, task.words)
         if len(text.words) > WORD_MASK:
             raise OperatorError(f"{path} has too many distinct words; the limit is {WORD_MASK}")
         self.whole = Text(text.words, remove_empty_messages(text.tokens))
@@ -88,12 +87,13 @@ class Keyboard:
         self, task: KeyboardTask, text_path: str | Path, language_model: LanguageModel | None = None
     ) -> None:
         self.task = task
-        self._text_path = Path(text_path)
         self._language_model = language_model
         self._log = LabelLog()
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
-        self._set_text(PrivateText(task, self._text_path))
+        self._watcher = TextWatcher(
+            Path(text_path), lambda path: self._set_text(PrivateText(task, path))
+        )
 
     @property
     def label_round(self) -> int:
@@ -101,26 +101,29 @@ class Keyboard:
         return self._models[0].label_round if self._models else 0
 
     def create_vote(self, previous: RoundLabels | None) -> Array:
-        self._reload_text()
+        self._watcher.reload_text()
         round_number = previous.round + 1 if previous else 1
         elected_words = set(self._log.spellings.tolist())
         probes = select_probes(self.task, previous)
         return self._text.voter.create_vote(round_number, probes, elected_words)
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
-        self._reload_text()
-        results = list(rounds)
-        self._log = self._log.append_rounds(self.task, previous, results)
-        candidate = _Model(results[-1].round, self._train_weights())
+        for results in batch_rounds(rounds):
+            self._log = self._log.append_rounds(self.task, previous, results)
+            previous = results[-1]
+        last_round = previous.round if previous else 0
+        self._watcher.reload_text()
+        candidate = _Model(last_round, self._train_weights(), spelling_round=last_round)
         baseline = _Model(0, self._train_local_weights())
         options = list(map(self._assess_model, (candidate, self._get_current_model(), baseline)))
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
         (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
-        self._models = [current, *self._models[1:]] if best is current else [best, current]
+        earlier_models = self._models[1:] if best is current else [current]
+        self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
             (model, metrics)
             for model, metrics in self._assessments
-            if model is self._models[0] or model.label_round == 0
+            if model is best or model.label_round == 0
         ]
 
     def roll_back(self) -> None:
@@ -133,6 +136,7 @@ class Keyboard:
         state = self._log._asdict()
         for index, model in enumerate(self._models):
             state[f"model{index}.label_round"] = np.array(model.label_round)
+            state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
             state[f"model{index}.offsets"] = model.offsets
             state |= _add_prefix(f"model{index}.weights.", model.weights)
         return state
@@ -140,11 +144,13 @@ class Keyboard:
     def set_state(self, state: State) -> None:
         self._log = LabelLog.from_state(state)
         self._assessments = []
+        newest_round = self._log.spelling_rounds.max(initial=0)  # for checkpoints of format 1
         self._models = [
             _Model(
                 int(part["label_round"]),
                 _select_prefix("weights.", part) or _NO_WEIGHTS,
                 part["offsets"],
+                int(part.get("spelling_round", part["label_round"] if index else newest_round)),
             )
             for index in (0, 1)
             if (part := _select_prefix(f"model{index}.", state))
@@ -154,6 +160,7 @@ class Keyboard:
         self, messages: Iterable[str], word_count: int, prefix: str = ""
     ) -> Iterator[list[str]]:
         """Yield the likeliest next words of each message that start with `prefix`, best first."""
+        self._watcher.reload_text()
         predictor = self._create_predictor(self._get_current_model(), self._text.whole)
         candidates = np.flatnonzero([word.startswith(prefix) for word in predictor.words])
         tokens = encode_lines([*messages, ""], self.task.tokenizer, predictor.words).tokens
@@ -200,7 +207,9 @@ class Keyboard:
     def _assess_model(self, model: _Model) -> tuple[_Model, Metrics]:
         """Return `model` with offsets that fit the held-out text, and its metrics on that text."""
         for known, metrics in self._assessments:
-            if known.label_round == model.label_round and known.weights is model.weights:
+            is_same_round = known.label_round == model.label_round
+            has_same_words = known.spelling_round == model.spelling_round
+            if is_same_round and has_same_words and known.weights is model.weights:
                 return known, metrics
         predictor = self._create_predictor(model, self._text.training)
         predictor.fit_offsets(self._text.held_out)
@@ -209,7 +218,9 @@ class Keyboard:
         return self._assessments[-1]
 
     def _create_predictor(self, model: _Model, text: Text) -> Predictor:
-        fleet = self._log.count_votes(model.label_round, self.task.minimum_label_votes)
+        fleet = self._log.count_votes(
+            model.label_round, self.task.minimum_label_votes, model.spelling_round
+        )
         predictor = Predictor(self.task, text, fleet, self._create_base(model.weights))
         predictor.offsets = model.offsets
         return predictor
@@ -217,13 +228,6 @@ class Keyboard:
     def _set_text(self, text: PrivateText) -> None:
         self._text = text
         self._assessments = []
-
-    def _reload_text(self) -> None:
-        try:
-            if _get_file_version(self._text_path) != self._text.version:
-                self._set_text(PrivateText(self.task, self._text_path))
-        except (OSError, OperatorError) as error:  # another program may be writing the file
-            _logger.warning("using the previous text: %s", error)
 
 
 _NO_WEIGHTS: State = {}
@@ -235,12 +239,6 @@ def _add_prefix(prefix: str, state: State) -> dict[str, Array]:
 
 def _select_prefix(prefix: str, state: State) -> State:
     return {name[len(prefix) :]: array for name, array in state.items() if name.startswith(prefix)}
-
-
-def _get_file_version(path: Path) -> tuple[int, ...]:
-    """A pipe can be read only once, so it has one version."""
-    status = path.stat()
-    return (status.st_ino, status.st_size, status.st_mtime_ns) if path.is_file() else ()
 
 
 def _select_highest(values: Array, count: int) -> Array:

@@ -1,0 +1,33 @@
+"""Text that the user has deleted is not voted again."""
+
+import os
+
+import pytest
+
+from tests.learning.keyboard.support import create_keyboards, create_task, suggest_words
+
+
+def list_voted_words(keyboard):
+    vote = keyboard.create_vote(None)[~keyboard.task.is_spelling_probe]
+    return {keyboard.task.words[index] for index in vote[vote >= 0]}
+
+
+@pytest.mark.parametrize("replacement", [None, b"\xff", b"\0"])
+def test_deleted_text_is_neither_voted_nor_spelled_nor_suggested(tmp_path, replacement):
+    (keyboard,) = create_keyboards(tmp_path, create_task(tmp_path), ["my secretword\n" * 2])
+    assert keyboard.create_vote(None)[keyboard.task.is_spelling_probe].max() >= 0
+    (path := tmp_path / "0.txt").unlink()
+    if replacement:
+        path.write_bytes(replacement)
+    assert (keyboard.create_vote(None) == -1).all()
+    assert suggest_words(keyboard, "my", prefix="secret") == []
+    path.write_text("see you")
+    assert list_voted_words(keyboard) == {"see", "you"}
+
+
+def test_edit_that_preserves_the_size_and_the_time_is_read(tmp_path):
+    (keyboard,) = create_keyboards(tmp_path, create_task(tmp_path), ["noon"])
+    status = (path := tmp_path / "0.txt").stat()
+    path.write_text("home")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert list_voted_words(keyboard) == {"home"}
