@@ -72,11 +72,15 @@ class RecordedPeer:
 
     def __init__(self, client: Client):
         self.api_url = client.api_url
+        self.status = client.get_status()
         self.record = client.get_record(ROUND)
         self.labels = client.get_labels(ROUND)
         self.tally = client.get_tally(ROUND)
         self.genesis = client.get_genesis()
         self.decisions = [client.get_decision(h + 1) for h in range(self.record.height)]
+
+    def get_status(self):
+        return replace(self.status, height=len(self.decisions) + 1)
 
     def get_record(self, round_number):
         return self.record

@@ -13,10 +13,14 @@ from tallynet.client import (
     Acknowledgement,
     CatchingUpError,
     Client,
+    ClientError,
     ExpiredError,
+    InvalidResponseError,
     NotFinalError,
+    PeerStatus,
     PeerUnreachableError,
     PermissionRequiredError,
+    UnauthorizedError,
     load_vote,
 )
 from tallynet.errors import OperatorError
@@ -62,6 +66,7 @@ def audit_round(
     round within `timeout` seconds is counted but not compared. If a label needs several votes,
     the tally is read through the first peer for which `get_permission` has the operator's.
     """
+    _check_chain_heads(clients)
     answers = _collect_answers(clients, round_number, timeout)
     client, record, _ = answers[0]
     _check_agreement(answers)
@@ -97,6 +102,39 @@ def audit_round(
         report_result(f"votes: the tally is the sum of {len(record.participants)} vote files")
 
 
+def _check_chain_heads(clients: Sequence[Client]) -> None:
+    """A peer that is not ready serves no round, but may have another result for one.
+
+    Each decision has the hash of its predecessor, so one comparison covers a peer's whole chain.
+    """
+
+    def read_head(client: Client) -> tuple[Client, PeerStatus, bytes] | None:
+        try:
+            status = client.get_status()
+            decision = client.get_decision(status.height - 1) if status.height > 1 else b""
+        except ClientError:
+            return None
+        return client, status, decision
+
+    with ThreadPoolExecutor(QUERY_THREAD_COUNT) as executor:
+        heads = list(filter(None, executor.map(read_head, clients)))
+    heads.sort(key=lambda head: head[1].height, reverse=True)
+    for _, status, decision in heads:
+        longest_client, longest_status, _ = heads[0]
+        if decision and decision != longest_client.get_decision(status.height - 1):
+            raise MismatchError(
+                "agreement",
+                f"peers {status.peer} and {longest_status.peer} have diverged: they differ in "
+                f"decision {status.height - 1}",
+            )
+        if status.conflicting_peers:
+            raise MismatchError(
+                "agreement",
+                f"peer {status.peer} reports that peer {status.conflicting_peers[0]} has diverged "
+                "from its chain of decisions",
+            )
+
+
 def _collect_answers(clients: Sequence[Client], round_number: int, timeout: float) -> list[_Answer]:
     def query_peer(client: Client) -> _Answer | OperatorError:
         try:
@@ -104,6 +142,8 @@ def _collect_answers(clients: Sequence[Client], round_number: int, timeout: floa
             return _Answer(client, client.get_record(round_number), digest.hex())
         except (PeerUnreachableError, CatchingUpError, NotFinalError) as error:
             return error
+        except (UnauthorizedError, InvalidResponseError) as error:
+            return error  # a peer of another host has this port, which another program uses here
 
     with ThreadPoolExecutor(QUERY_THREAD_COUNT) as executor:
         results = list(executor.map(query_peer, clients))

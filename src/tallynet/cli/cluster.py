@@ -20,6 +20,7 @@ from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
+from tallynet.cluster.locks import require_unlocked
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
 from tallynet.cluster.roster_file import read_roster
@@ -184,6 +185,8 @@ def start_peers(selection: Cluster, wait: bool, timeout: float) -> None:
         )
     for index in removed_indices:
         click.echo(f"Peer {index} is removed from the network, so it was stopped again.")
+    if len(removed_indices) == peer_count:
+        raise click.ClickException("no peer runs; to return, make a new membership request")
     started_peers = format_count(peer_count - len(removed_indices), "peer")
     click.echo(f"{started_peers} {'ready' if wait else 'running'}.")
 
@@ -223,6 +226,7 @@ def print_status(selection: Cluster, as_json: bool) -> None:
 def stop_peers(selection: Cluster, timeout: float) -> None:
     """Stop the peers of DIRECTORY that run on this machine."""
     click.echo(f"Stopped {format_count(stop_cluster(selection, timeout), 'peer')}.")
+    require_unlocked(selection)
 
 
 @cluster.command("export")

@@ -1,5 +1,6 @@
 """`tallynet keys`."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -15,6 +16,7 @@ from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
 from tallynet.client import Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.key_orders import format_key_id
+from tallynet.cluster.ledger import LEDGER_NAME, read_ledger
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
@@ -47,9 +49,11 @@ def add_key(
     directory: Path, enrollment_directory: Path, capacity: int, output: Path, client: Client | None
 ) -> None:
     """Create ENROLLMENT_DIRECTORY, with a key that can only run `membership sign`."""
-    check_output_path(directory, output)
-    orders = key_orders.add_enrollment_key(directory, enrollment_directory, capacity, client)
-    _write_orders(output, orders)
+    _sign_order(
+        directory,
+        output,
+        lambda: key_orders.add_enrollment_key(directory, enrollment_directory, capacity, client),
+    )
 
 
 @keys.command("revoke")
@@ -59,8 +63,9 @@ def add_key(
 @peer_option
 def revoke_key(directory: Path, key_id: str, output: Path, client: Client | None) -> None:
     """Revoke the enrollment key KEY_ID. The peers that it has enrolled stay."""
-    check_output_path(directory, output)
-    _write_orders(output, key_orders.revoke_enrollment_key(directory, key_id, client))
+    _sign_order(
+        directory, output, lambda: key_orders.revoke_enrollment_key(directory, key_id, client)
+    )
 
 
 @keys.command("rotate")
@@ -69,8 +74,7 @@ def revoke_key(directory: Path, key_id: str, output: Path, client: Client | None
 @peer_option
 def rotate_key(directory: Path, output: Path, client: Client | None) -> None:
     """Replace the operator key of DIRECTORY."""
-    check_output_path(directory, output)
-    _write_orders(output, key_orders.rotate_operator_key(directory, client))
+    _sign_order(directory, output, lambda: key_orders.rotate_operator_key(directory, client))
     click.echo(f"Back up the new {directory / OPERATOR_KEY_NAME}, together with the ledger.")
 
 
@@ -110,12 +114,30 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
 
 
-def _write_orders(output: Path, orders: list[KeyOrder]) -> None:
-    write_document(output, orders)
+def _sign_order(directory: Path, output: Path, sign: Callable[[], list[KeyOrder]]) -> None:
+    """The ledger records an order before `output` publishes it, so a failure can come between."""
+    check_output_path(directory, output)
+    known_orders = _read_pending_orders(directory)
+    try:
+        write_document(output, orders := sign())
+    except (OSError, OperatorError, KeyboardInterrupt) as error:
+        pending_orders = _read_pending_orders(directory)
+        if not pending_orders or pending_orders[-1] in known_orders:
+            raise
+        raise OperatorError(
+            f"{str(error) or 'interrupted'}. The ledger has recorded "
+            f"{_describe_order(pending_orders[-1])}. To finish, run "
+            f"`tallynet keys list {directory} --output ORDERS`, then "
+            "`tallynet keys submit PEER_DIRECTORY ORDERS`"
+        ) from error
     click.echo(
         f"Signed {_describe_order(orders[-1])}.\n"
         f"It takes effect with `tallynet keys submit PEER_DIRECTORY {output}`."
     )
+
+
+def _read_pending_orders(directory: Path) -> list[KeyOrder]:
+    return read_ledger(directory).pending_orders if (directory / LEDGER_NAME).exists() else []
 
 
 def _describe_order(order: KeyOrder) -> str:

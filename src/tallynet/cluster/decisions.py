@@ -4,15 +4,21 @@ import contextlib
 import itertools
 from collections.abc import Iterator
 
-from tallynet.client import Client, ClientError
+from tallynet.client import ApiError, Client, ClientError
 from tallynet.protocol.records.decision import Decision
 
 
 def iterate_decisions(client: Client, known_height: int) -> Iterator[Decision]:
-    """Yield the decisions above `known_height`, until `client` has no further one or fails."""
-    with contextlib.suppress(ClientError):
+    """Yield the decisions above `known_height`, up to the newest. Only a ready peer knows that.
+
+    Raises `ClientError` if `client` fails, or is catching up, before the end.
+    """
+    try:
         for height in itertools.count(known_height + 1):
             yield Decision.decode_record(client.get_decision(height))
+    except ApiError as error:
+        if error.code != "not_decided":
+            raise
 
 
 class RemovalReader:
@@ -22,6 +28,7 @@ class RemovalReader:
 
     def read_new_decisions(self, client: Client) -> None:
         """Any peer can continue where another has failed."""
-        for decision in iterate_decisions(client, self._known_height):
-            self.removed_indices.update(removal.index for removal in decision.removals)
-            self._known_height = decision.height
+        with contextlib.suppress(ClientError):
+            for decision in iterate_decisions(client, self._known_height):
+                self.removed_indices.update(removal.index for removal in decision.removals)
+                self._known_height = decision.height

@@ -95,6 +95,13 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
             raise OperatorError(f"{peer_directory} already has a certificate of another network")
         config = directory.config
         for renewed in certificates.members:
+            index = config.member.index
+            if renewed.public_key == config.member.public_key and renewed.index != index:
+                raise OperatorError(
+                    f"{peer_directory} is peer {index}, and its state cannot move to the "
+                    f"new index {renewed.index}. If peer {index} is registered, it needs no "
+                    "certificate; otherwise make a new request in another directory"
+                )
             if renewed != config.member == replace(renewed, signature=config.member.signature):
                 config = replace(
                     config, member=renewed, key_orders=_find_proof(certificates, renewed)

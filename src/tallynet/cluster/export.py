@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from tallynet.cluster.locks import lock_stopped_peer
 from tallynet.cluster.manifest import Cluster, load_cluster, write_manifest
 from tallynet.cluster.processes import require_stopped
 from tallynet.cluster.space import GenesisWriter, require_space
@@ -33,7 +34,8 @@ def export_cluster(cluster: Cluster, output_directory: Path) -> Cluster:
             if not path.resolve().is_relative_to(staging_path):
                 raise OperatorError(f"{source} is outside {cluster.directory}; copy it separately")
             try:
-                shutil.copytree(source, path, copy_function=copy_file, dirs_exist_ok=True)
+                with lock_stopped_peer(cluster, peer):
+                    shutil.copytree(source, path, copy_function=copy_file, dirs_exist_ok=True)
             except shutil.Error as error:
                 failed_path, _, reason = error.args[0][0]
                 raise OperatorError(f"cannot copy {failed_path}: {reason}") from error

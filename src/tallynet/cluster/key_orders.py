@@ -7,7 +7,12 @@ from msgspec.structs import replace
 
 from tallynet.client import Client
 from tallynet.cluster.ledger import write_ledger
-from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME, Signer, open_signer
+from tallynet.cluster.signer import (
+    ENROLLMENT_KEY_NAME,
+    Signer,
+    locate_next_operator_key,
+    open_signer,
+)
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, MAX_ROTATION_COUNT, KeyOrder
 from tallynet.runtime.directory import GENESIS_NAME
@@ -56,7 +61,7 @@ def rotate_operator_key(directory: Path, client: Client | None = None) -> list[K
         if sum(order.action == "rotate" for order in signer.keyring.orders) >= MAX_ROTATION_COUNT:
             raise OperatorError(f"a network's key can be rotated only {MAX_ROTATION_COUNT} times")
         orders = _append_order(signer, KeyOrder(0, "rotate", key.public_key))
-        replace_file(directory / NEXT_OPERATOR_KEY_NAME, key.private_key)
+        replace_file(locate_next_operator_key(directory), key.private_key)
     return orders
 
 

@@ -20,6 +20,7 @@ from tallynet.cluster.processes import (
 )
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
 from tallynet.errors import OperatorError
+from tallynet.runtime.api.remedies import explain_status
 from tallynet.runtime.signals import defer_interruption, interrupt_on_termination
 
 START_TIMEOUT_SECONDS = 600.0
@@ -113,9 +114,9 @@ def _wait_for_peers(
     deadline = time.monotonic() + timeout_seconds
     count, removals = len(cluster.peers), RemovalReader()
     silent_peers, ready_peers = set(cluster.peers), list[PeerEntry]()
-    awaited_peers = set(cluster.peers)
+    awaited_peers, removed_peers = set(cluster.peers), set[PeerEntry]()
     while True:
-        previous_ready_count = len(ready_peers)
+        previous_ready_count, explanation = len(ready_peers), ""
         for peer, status in query_statuses(awaited_peers).items():
             if not isinstance(status, Exception):
                 silent_peers.discard(peer)
@@ -123,6 +124,13 @@ def _wait_for_peers(
                     ready_peers.append(peer)
                 if status.state == "ready" or not wait_until_ready:
                     awaited_peers.discard(peer)
+                elif status.cause == "removed":
+                    awaited_peers.discard(peer)
+                    removed_peers.add(peer)
+                elif status.cause in ("duplicate_key", "duplicate_index"):  # waiting cannot help
+                    raise OperatorError(f"peer {peer.index}: {explain_status(status)}")
+                else:
+                    explanation = f"Peer {peer.index} reports: {explain_status(status)} "
         for peer, process in processes.items():
             _check_running(cluster, peer, process)
         progress = StartProgress(count, count - len(silent_peers), len(ready_peers))
@@ -130,13 +138,13 @@ def _wait_for_peers(
         if not silent_peers and len(ready_peers) == previous_ready_count > 0:
             removals.read_new_decisions(ready_peers[0].create_client(QUERY_TIMEOUT_SECONDS))
         if all(peer.index in removals.removed_indices for peer in awaited_peers):
-            return awaited_peers
+            return awaited_peers | removed_peers
         if time.monotonic() >= deadline:
             raise OperatorError(
                 f"after {timeout_seconds:g} s, {progress.listening_count} of {count} peers answer "
-                f"and {progress.ready_count} are ready, so they were stopped again. A peer is "
-                "ready only once a quorum of the always-on peers runs; to start fewer, use "
-                f"--no-wait. The logs are in {cluster.directory / LOGS_NAME}"
+                f"and {progress.ready_count} are ready, so they were stopped again. {explanation}"
+                "A peer is ready only once a quorum of the always-on peers runs; to start fewer, "
+                f"use --no-wait. The logs are in {cluster.directory / LOGS_NAME}"
             )
         time.sleep(max(MINIMUM_POLL_INTERVAL_SECONDS, len(awaited_peers) / POLLS_PER_SECOND))
 

@@ -1,11 +1,12 @@
 """Find and stop the peer processes of a cluster on this machine.
 
 There are no pid files, which outlive their process. A process belongs to a peer if it is a Python
-interpreter that runs `tallynet peer run` on that peer's directory. `psutil.Process` checks before
-each signal that its pid has not been reused.
+interpreter that runs `tallynet peer run`, and has locked that peer's directory or is about to.
+`psutil.Process` checks before each signal that its pid has not been reused.
 """
 
 import contextlib
+import os
 import signal
 import sys
 import time
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import psutil
 
+from tallynet.cluster.locks import require_unlocked, stat_locked_directory
 from tallynet.cluster.manifest import Cluster
 from tallynet.errors import OperatorError
 
@@ -27,14 +29,19 @@ def build_peer_command(peer_directory: Path) -> list[str]:
 
 
 def find_peer_processes(cluster: Cluster) -> list[tuple[int, psutil.Process]]:
-    """Return the peer index and the process of each running peer, however it was started."""
-    indices = {cluster.get_peer_directory(peer).resolve(): peer.index for peer in cluster.peers}
+    """Return the peer index and the process of each `peer run` that this user can inspect."""
+    indices: dict[tuple[int, int], int] = {}  # by device and inode
+    for peer in cluster.peers:
+        with contextlib.suppress(FileNotFoundError):
+            status = cluster.get_peer_directory(peer).stat()
+            indices[status.st_dev, status.st_ino] = peer.index
     processes = []
     for pid in psutil.pids():
-        with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+        with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied, OSError):
             process = psutil.Process(pid)
-            if (directory := _read_peer_directory(process)) in indices:
-                processes.append((indices[directory], process))
+            directory = _stat_peer_directory(process)
+            if directory is not None and (key := (directory.st_dev, directory.st_ino)) in indices:
+                processes.append((indices[key], process))
     return processes
 
 
@@ -45,6 +52,7 @@ def require_stopped(cluster: Cluster) -> None:
             f"peer {index} is already running (pid {process.pid}; {len(processes)} in total); "
             f"run `tallynet cluster stop {cluster.directory}` first, or select others with --peer"
         )
+    require_unlocked(cluster)
 
 
 def stop_cluster(cluster: Cluster, timeout_seconds: float = STOP_TIMEOUT_SECONDS) -> int:
@@ -66,12 +74,18 @@ def stop_processes(processes: Collection[psutil.Process], timeout_seconds: float
         raise OperatorError(f"pid {remaining[0].pid} did not exit after SIGKILL")
 
 
-def _read_peer_directory(process: psutil.Process) -> Path | None:
+def _stat_peer_directory(process: psutil.Process) -> os.stat_result | None:
+    """The path in its command line may have been moved, or be in another mount namespace."""
     match process.cmdline():
         case [interpreter, *_, program, "peer", "run", directory] if (
             Path(interpreter).name.lower().startswith("python") and Path(program).name == "tallynet"
         ):
-            return Path(process.cwd(), directory).resolve()
+            if sys.platform != "linux":
+                return Path(process.cwd(), directory).stat()
+            base = "root" if os.path.isabs(directory) else "cwd"
+            return stat_locked_directory(process.pid) or os.stat(
+                f"/proc/{process.pid}/{base}/{directory}"
+            )
     return None
 
 

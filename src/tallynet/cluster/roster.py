@@ -93,6 +93,11 @@ def normalize_cohort(cohort: str) -> str:
     return unicodedata.normalize("NFC", cohort.strip())
 
 
+def fold_cohort(cohort: str) -> str:
+    """Return one value for names that a reader would take for the same cohort."""
+    return unicodedata.normalize("NFKC", cohort).casefold()
+
+
 def build_loopback_roster(
     peer_count: int,
     first_port: int = DEFAULT_FIRST_PORT,

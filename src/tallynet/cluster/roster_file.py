@@ -1,7 +1,6 @@
 """Read the CSV file that lists the peers of a new network."""
 
 import difflib
-import unicodedata
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from tallynet.cluster.roster import (
     UNSPECIFIED_HOSTS,
     RosterEntry,
     RosterError,
+    fold_cohort,
     normalize_host,
 )
 from tallynet.cluster.table import Row, Table, parse_integer, parse_table
@@ -140,8 +140,7 @@ def _validate_cohort_spellings(entries: Mapping[int, RosterEntry]) -> None:
     """A second spelling would be another cohort, which `cohort_minimum_percent` would wait for."""
     first_rows: dict[str, int] = {}
     for row_number, entry in entries.items():
-        key = unicodedata.normalize("NFKC", entry.cohort).casefold()
-        first_row = first_rows.setdefault(key, row_number)
+        first_row = first_rows.setdefault(fold_cohort(entry.cohort), row_number)
         if entry.cohort != entries[first_row].cohort:
             raise RosterError(
                 f"row {row_number}: cohort is {entry.cohort!r}, and row {first_row} has "

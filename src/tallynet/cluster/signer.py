@@ -17,10 +17,11 @@ from tallynet.protocol.environment.change_verifier import list_claims
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.signatures import SignedChange, sign_change
+from tallynet.runtime.api.remedies import HEALTHY_CAUSES, explain_status
 from tallynet.runtime.database import DATABASE_NAME
 from tallynet.runtime.directory import STATE_NAME, read_genesis
 from tallynet.runtime.documents import parse_file
-from tallynet.runtime.files import lock_directory, sync_directory
+from tallynet.runtime.files import lock_directory, replace_file, sync_directory
 from tallynet.runtime.keys import KeyPair
 
 ENROLLMENT_KEY_NAME = "enrollment.key"
@@ -89,6 +90,12 @@ def sign_as_operator(directory: Path, change: SignedChange) -> SignedChange:
     return sign_change(change, private_key, first_keyring.genesis_digest)
 
 
+def locate_next_operator_key(directory: Path) -> Path:
+    """A new key waits beside the file that it replaces, also if `directory` only links to that."""
+    path = (directory / OPERATOR_KEY_NAME).resolve()
+    return path.with_name(f"{path.name}.next")
+
+
 def _require_operator_key(directory: Path) -> None:
     if not (directory / OPERATOR_KEY_NAME).is_file():
         raise OperatorError(
@@ -104,10 +111,15 @@ def _read_key(path: Path) -> KeyPair:
 
 def _read_operator_key(directory: Path, keyring: Keyring) -> bytes:
     """Complete a rotation that the ledger has, even if its command was interrupted."""
-    path, next_path = directory / OPERATOR_KEY_NAME, directory / NEXT_OPERATOR_KEY_NAME
-    if next_path.exists() and _read_key(next_path).public_key == keyring.operator_public_key:
-        next_path.replace(path)
-        sync_directory(directory)
+    path = directory / OPERATOR_KEY_NAME
+    # Release 0.2.0 left the new key in `directory`.
+    for next_path in (locate_next_operator_key(directory), directory / NEXT_OPERATOR_KEY_NAME):
+        if next_path.exists() and (key := _read_key(next_path)).public_key == (
+            keyring.operator_public_key
+        ):
+            replace_file(path, key.private_key)
+            next_path.unlink()
+            sync_directory(next_path.parent)
     if (key := _read_key(path)).public_key != keyring.operator_public_key:
         raise OperatorError(
             f"{path} is the key of another network, or is not of the same rotation as the ledger"
@@ -126,9 +138,14 @@ def _read_enrollment_key(directory: Path, keyring: Keyring) -> tuple[bytes, rang
 def _merge_decisions(
     directory: Path, ledger: Ledger, first_keyring: Keyring, client: Client | None
 ) -> None:
-    genesis_digest = first_keyring.genesis_digest
-    if client is not None and client.get_status().genesis_digest != genesis_digest.hex():
-        raise OperatorError(f"the peer at {client.api_url} belongs to another network")
+    if client is not None:
+        if (status := client.get_status()).genesis_digest != first_keyring.genesis_digest.hex():
+            raise OperatorError(f"the peer at {client.api_url} belongs to another network")
+        if status.state != "ready" or status.cause not in HEALTHY_CAUSES:
+            raise OperatorError(
+                f"peer {status.peer} may lack the newest decisions, so nothing was signed: "
+                f"{explain_status(status)}"
+            )
     if (client := client or _find_running_peer(directory)) is not None:
         for decision in iterate_decisions(client, ledger.merged_height):
             claims = list_claims(first_keyring.apply_orders(ledger.applied_orders), [decision])

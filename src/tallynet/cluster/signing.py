@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tallynet.client import Client
 from tallynet.cluster.creation import build_member
 from tallynet.cluster.enrollment import Certificates, JoinRequest
+from tallynet.cluster.roster import fold_cohort
 from tallynet.cluster.signer import open_signer, sign_as_operator
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
@@ -32,6 +33,8 @@ def sign_requests(
             for member in members.values()
             if member.is_dialable and member.index not in ledger.removed_indices
         }
+        cohorts = {member.cohort for member in members.values()}
+        spellings = {fold_cohort(cohort): cohort for cohort in sorted(cohorts)}
         certificates: list[Member] = []
         for path in request_paths:
             request = read_document(path, JoinRequest)
@@ -44,6 +47,8 @@ def sign_requests(
                 (index,) = signer.allocate_indices(1)
                 member = build_member(index, request.public_key, request.entry)
                 _reserve_address(path, member, listeners)
+                if member.cohort not in cohorts:
+                    _reserve_cohort_spelling(path, member.cohort, spellings)
                 member = signer.sign_change(member)
                 members[member.public_key] = member
                 ledger.joins.append(member)
@@ -92,6 +97,15 @@ def sign_removals(
 def sign_tally_permission(directory: Path, round_number: int, reader: int) -> str:
     """Return the `permission` with which the peer `reader` serves the tally of a round."""
     return sign_as_operator(directory, TallyPermission(round_number, reader)).format_text()
+
+
+def _reserve_cohort_spelling(path: Path, cohort: str, spellings: dict[str, str]) -> None:
+    """A second spelling would be another cohort, which `cohort_minimum_percent` would wait for."""
+    if (expected := spellings.setdefault(fold_cohort(cohort), cohort)) != cohort:
+        raise OperatorError(
+            f"{path}: cohort is {cohort!r}, and other peers have {expected!r}; expected one "
+            "spelling, or distinct names"
+        )
 
 
 def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:

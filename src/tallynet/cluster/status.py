@@ -99,7 +99,7 @@ def _rank_status(status: PeerStatus) -> tuple[int, ...]:
 
 
 def _find_removed_indices(results: Mapping[PeerEntry, PeerStatus | ClientError]) -> set[int]:
-    """A removed peer reports `catching_up`. Read the decisions only if some peer does."""
+    """A peer may not know of its removal. Read the decisions only if some peer is catching up."""
     peers_by_state = {s.state: peer for peer, s in results.items() if isinstance(s, PeerStatus)}
     removals = RemovalReader()
     if {"ready", "catching_up"} <= peers_by_state.keys():
@@ -112,7 +112,8 @@ def _build_peer_report(
 ) -> PeerReport:
     state: PeerState
     if isinstance(result, PeerStatus):
-        state, status = "removed" if is_removed else result.state, result
+        state = "removed" if is_removed or result.cause == "removed" else result.state
+        status = result
         error = result.progress.reason if result.cause == "diverged" else result.storage_error
     elif pid is None:
         state, status, error = "stopped", None, None

@@ -236,7 +236,7 @@ class Transport:
             link.answered.remove(connection)
             del self._inbound_handshakes[connection]
             self._abort_dial(link)
-        self._record_process(link, _get_process_id(connection))
+        self._record_process(link, connection)
         if link.established and link.established[0].remote_link_id != connection.remote_link_id:
             self._abort_established(link)  # the remote side has lost them; it is not a failure
             link.has_lost_frames = True
@@ -294,14 +294,19 @@ class Transport:
     def _generate_link_id(self) -> bytes:
         return self._process_id + os.urandom(_ID_BYTES)
 
-    def _record_process(self, link: _Link, process_id: bytes) -> None:
-        """Make `process_id` the current process of the remote peer."""
+    def _record_process(self, link: _Link, current: Connection) -> None:
+        """Make the process of `current` that of the remote peer."""
+        process_id = _get_process_id(current)
         # The late confirmation of a process that has exited must not replace its successor.
         for connection in [c for c in link.answered if _get_process_id(c) != process_id]:
             connection.abort()
             link.answered.remove(connection)
             del self._inbound_handshakes[connection]
-        known_ids = (*map(_get_process_id, link.established[:1]), *link.replaced_process_ids)
+        # Until one is registered, devices with different keys can have one index.
+        replaced = [
+            c for c in link.established[:1] if c.remote_public_key == current.remote_public_key
+        ]
+        known_ids = (*map(_get_process_id, replaced), *link.replaced_process_ids)
         replaced_ids = tuple(known_id for known_id in known_ids if known_id != process_id)
         link.replaced_process_ids = replaced_ids[:_REPLACED_PROCESS_COUNT]
 
