@@ -44,6 +44,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
+from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
@@ -142,8 +143,9 @@ class Attempt:
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
         self._connections = OutboundConnections(environment, detector)
         self._migration = VoteMigration(
-            environment, detector, disk, epoch, cell, height_states, self._disperser
+            environment, detector, epoch, cell, height_states, self._disperser
         )
+        self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
             environment, detector, epoch, router, self.relay.has_proposal
@@ -232,7 +234,7 @@ class Attempt:
         if self.is_ready:
             self.voter.check_timeouts()
             if self.voter.state == "none":
-                self._migration.request_leader()
+                self._reminder.request_leader()
         else:
             self._send_freshness_request()
         self._disperser.check_timeouts()

@@ -2,14 +2,12 @@
 
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import AdmitRequest, CarryReply, CarryRequest
+from tallynet.protocol.messages.dispersal import CarryReply, CarryRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
@@ -19,7 +17,6 @@ class VoteMigration:
         self,
         environment: Environment,
         detector: FailureDetector,
-        disk: Disk,
         epoch: Epoch,
         cell: Cell,
         height_states: HeightStates,
@@ -34,25 +31,6 @@ class VoteMigration:
         self._disperser = disperser
         self._requesters: dict[int, int] = {}  # by voter
         self._carried: Admissions = {}
-        self._retry_delay = environment.identity.timing.max_retry_delay_seconds
-        self._retries = detector.create_retries()
-        self._has_old_votes = any(
-            read_acceptor_state(disk, height, CELL_LOG).log.entries
-            for height in epoch.aborted_heights
-        )
-
-    def request_leader(self) -> None:
-        """Keep a leader at work in place of the aborted attempts' voters, which may be offline.
-
-        Its reports make the proposer activate the leaders of the other cells.
-        """
-        if self._has_old_votes:
-            self._clock.schedule_tick()
-            leader = self._detector.select_peer(self._cell.iterate_leaders(self._epoch.height))
-            if leader is not None and self._retries.should_transmit(
-                None, leader, self._retry_delay
-            ):
-                self._outbox.send_message(leader, AdmitRequest(self._epoch.height, vote_id=None))
 
     def handle_request(self, sender: int, request: CarryRequest) -> None:
         if request.voter not in self._cell.voters:

@@ -1,0 +1,56 @@
+"""Keeps a cell leader at work for admitted votes whose voters may be offline.
+
+Leaders and the proposer keep their roles in memory only, and start them on request. So after a
+restart or an abort, only the holders' logs show that the round has votes. The leader's reports then
+make the proposer activate the leaders of the other cells.
+"""
+
+import math
+
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, read_acceptor_state
+
+
+class LeaderReminder:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        disk: Disk,
+        epoch: Epoch,
+        cell: Cell,
+        acceptor: DurableAcceptor,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._height = epoch.height
+        self._cell = cell
+        self._acceptor = acceptor
+        self._retries = detector.create_retries()
+        has_stored_votes = any(
+            read_acceptor_state(disk, height, CELL_LOG).log.entries
+            for height in (*epoch.aborted_heights, epoch.height)
+        )
+        self._start_time = -math.inf if has_stored_votes else math.inf
+
+    def request_leader(self) -> None:
+        """Call it on every check while this peer is ready and has no vote of its own."""
+        if self._start_time == math.inf:
+            if not self._acceptor.state.log.entries:
+                return
+            # A leader has just written the entry, and most rounds end before this time.
+            self._start_time = self._clock.now + self._timing.reminder_interval_seconds
+        if not self._clock.check_deadline(self._start_time):
+            return
+        self._clock.schedule_tick()
+        leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))
+        delay = self._timing.max_retry_delay_seconds
+        if leader is not None and self._retries.should_transmit(None, leader, delay):
+            self._outbox.send_message(leader, AdmitRequest(self._height, vote_id=None))
