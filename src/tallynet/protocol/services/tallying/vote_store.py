@@ -142,8 +142,14 @@ class VoteStore:
         self._on_change()
 
     def discard_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> None:
-        """Make room for another copy of a corrupt fragment. Its row on the disk stays."""
+        """Make room for another copy of a corrupt fragment, also on the disk."""
         del self.fragments[voter, vote_id][fragment_index]
+        key, height = (voter, vote_id, fragment_index), self.epoch.height
+        self._unsaved = [item for item in self._unsaved if item[:3] != key]
+        for name, row in self._disk.read_rows(Table.FRAGMENT, height).items():
+            stored = decode_value(row, list[Fragment])
+            if len(kept := [item for item in stored if item[:3] != key]) < len(stored):
+                self._disk.write_row(Key(Table.FRAGMENT, height, name), encode_value(kept))
 
     def save_fragments(self) -> None:
         """Write the new fragments as one row."""
