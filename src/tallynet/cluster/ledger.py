@@ -4,11 +4,12 @@ A ledger that was restored from a backup lacks the latest certificates. Two othe
 or their indices: a second file with the next index, and the decisions of a running peer.
 """
 
+from dataclasses import replace
 from pathlib import Path
 
 from msgspec import Struct
 
-from tallynet.protocol.genesis import Member
+from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
@@ -20,13 +21,15 @@ NEXT_INDEX_NAME = "next-index.json"
 
 class Ledger(Struct):
     joins: list[Member] = []
-    removed_indices: set[int] = set()
+    removed_indices: set[int] = set()  # their removal is signed; the network may have refused it
     next_index: int = 0  # no lower one may be issued
     # Certificates whose index the network has registered for another key. They can never join.
     duplicates: list[Member] = []
     merged_height: int = 0  # of the last decision that `merge_decision` has seen
     applied_orders: list[KeyOrder] = []  # by those decisions
     pending_orders: list[KeyOrder] = []  # signed, and in none of them
+    accepted_removals: list[Removal] = []  # by those decisions, and not applied
+    applied_removal_indices: set[int] = set()  # by those decisions
 
     def merge_decision(self, decision: Decision) -> None:
         """Add the changes of a decision, whose signatures the caller has verified."""
@@ -36,7 +39,11 @@ class Ledger(Struct):
             self.duplicates += duplicates
             self.removed_indices -= {member.index for member in duplicates}
             self.joins = [*(m for m in self.joins if m.index not in keys), *decision.joins]
-        self.removed_indices.update(removal.index for removal in decision.removals)
+        applied_indices = {removal.index for removal in decision.removals}
+        self.applied_removal_indices |= applied_indices
+        self.removed_indices |= applied_indices | {r.index for r in decision.accepted_removals}
+        accepted = (*self.accepted_removals, *decision.accepted_removals)
+        self.accepted_removals = [r for r in accepted if r.index not in applied_indices]
         self.applied_orders += decision.key_orders
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
         self.merged_height = decision.height
@@ -48,7 +55,15 @@ class Ledger(Struct):
         return max(indices.start, self.next_index, last_index + 1)
 
     def list_contacts(self) -> list[Member]:
-        return [m for m in self.joins if m.is_dialable and m.index not in self.removed_indices]
+        """A signed removal may never take effect, so it only moves its peer to the end."""
+        removed = self.applied_removal_indices
+        contacts = (m for m in self.joins if m.is_dialable and m.index not in removed)
+        return sorted(contacts, key=lambda member: member.index in self.removed_indices)
+
+    def build_applied_keyring(self, first_keyring: Keyring) -> Keyring:
+        """Return the keyring of the network after `merged_height`."""
+        accepted = {removal.index: removal for removal in self.accepted_removals}
+        return replace(first_keyring.apply_orders(self.applied_orders), accepted_removals=accepted)
 
     def build_keyring(self, first_keyring: Keyring) -> Keyring:
         """Return the keys that the network has once every order is submitted."""

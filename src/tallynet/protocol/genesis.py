@@ -86,6 +86,8 @@ class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     signature: bytes = b""
     # If set, the order removes no other key: a stale ledger can have issued the index twice.
     public_key: bytes = b""
+    # The operator states that the peer is gone for good, and accepts the loss of its data.
+    is_loss_confirmed: bool = False
 
 
 class Genesis(HashedRecord, frozen=True):

@@ -25,6 +25,7 @@ class Table(enum.IntEnum):
     ADMISSION = 7  # by height: the id of this peer's vote that was admitted
     VOTE_IDS = 8  # by height: the closed sets of a final round that is no longer retained
     QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
+    CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
 
 
 class Key(NamedTuple):
@@ -99,10 +100,10 @@ Cause = Literal[
 
 
 class PendingRemovals(Struct, frozen=True):
-    """The removals that were submitted through this peer, and have not taken effect."""
+    """The removals that a decision has accepted or this peer was given, until they take effect."""
 
     count: int
-    state: Literal["submitted", "accepted", "refused"]
+    state: Literal["submitted", "accepted", "blocked", "refused"]
     reason: str
 
 

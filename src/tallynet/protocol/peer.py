@@ -31,7 +31,9 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
     Effects,
+    Key,
     StorageReader,
+    Table,
 )
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
@@ -39,6 +41,7 @@ from tallynet.protocol.messages.history import (
     Decided,
     EncodedLabels,
     FreshnessReply,
+    FreshnessRequest,
     HistoryPage,
     HistoryRequest,
     LabelsReply,
@@ -64,6 +67,7 @@ from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
+_CATCH_UP_TYPES = (Ping, Heartbeat, FreshnessRequest, JoinRequest, HistoryRequest, LabelsRequest)
 
 
 class Peer:
@@ -117,7 +121,8 @@ class Peer:
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(environment, detector, random, history)
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
-        self._chosen_hash: bytes | None = None  # of this height, while the proposal is missing
+        # Of this height, while the proposal is missing.
+        self._chosen_hash = disk.read_row(Key(Table.CHOSEN, history.height))
         self._contacts = ContactSearch(environment, detector, history, contacts)
         handlers: Handlers = {
             Ping: self._detector.handle_ping,
@@ -246,6 +251,10 @@ class Peer:
         effects.messages = [(peer, self.tag_message(item)) for peer, item in effects.messages]
         return effects
 
+    def call_after_sync(self, callback: Callable[[], None]) -> None:
+        """Flush the rows whose fsync was postponed, as before a clean stop."""
+        self._disk.call_after_sync(callback)
+
     def tag_message(self, message: Message) -> Message:
         """Return `message` as this peer sends it."""
         if type(message) is Decided:  # it can precede this peer's own step to that height
@@ -282,6 +291,13 @@ class Peer:
     @property
     def registry(self) -> Registry:
         return self._history.epoch.registry
+
+    def serves_after_removal(self, message: Message) -> bool:
+        """A removed peer leads those that are behind it to its successors, and answers no other.
+
+        Its height stays behind, and must not reassure a peer that has the same.
+        """
+        return message.height < self._history.height and type(message) in _CATCH_UP_TYPES
 
     def read_removal(self, peer: int) -> Removal:
         return self._history.read_removal(peer)
@@ -363,7 +379,10 @@ class Peer:
         self._freshness.handle_decisions(decisions)
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
-        history.truncate_tables()  # all of it is chosen, so the fsync can wait for the warm-up
+        history.truncate_tables()
+        # Other decisions can be learned again, so their fsync can wait for the warm-up.
+        if any(item.joins or item.removals or item.accepted_removals for item in decisions):
+            self._disk.request_sync()
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
@@ -380,7 +399,6 @@ class Peer:
 
     def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""
-        height = self._history.height
         if self._labels.fetch_codec(self._history.epoch.round_number) is None:
             self._clock.schedule_tick()
             return None
@@ -394,7 +412,7 @@ class Peer:
             self._disk,
             self._random,
             self._verifier,
-            height,
+            self._history.height,
             cell,
             self._freshness,
             self._labels,

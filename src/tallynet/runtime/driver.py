@@ -19,7 +19,7 @@ from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
 from tallynet.protocol.messages.monitoring import Heartbeat
-from tallynet.protocol.peer import Peer
+from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
@@ -106,6 +106,19 @@ class Driver(PeerDriver):
         if self._timer is not None:
             self._timer.cancel()
 
+    async def flush_writes(self) -> None:
+        """Commit the rows whose fsync was postponed, unless the disk fails or takes too long."""
+        if self.stopped.done() or self.storage_error is not None:
+            return
+        synced = self._loop.create_future()
+        self.peer.call_after_sync(partial(synced.set_result, None))
+        self.schedule_flush()
+        await asyncio.wait(
+            [synced, self.stopped],
+            timeout=DEFAULT_TIMING.write_timeout_seconds,
+            return_when=asyncio.FIRST_COMPLETED,
+        )
+
     def schedule_flush(self) -> None:
         """Collect the effects once, after all events of this iteration of the loop."""
         if not self._is_flush_scheduled:
@@ -162,7 +175,7 @@ class Driver(PeerDriver):
             self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:
-        if self.transport.exclusion:  # its height stays behind, and must reassure no other peer
+        if (exclusion := self.transport.exclusion) not in (None, "removed"):
             return
         try:
             messages = decode_messages(frame)
@@ -171,7 +184,8 @@ class Driver(PeerDriver):
         now = time.monotonic()
         try:
             for message in messages:
-                self.peer.handle_message(sender, message, now)
+                if exclusion is None or self.peer.serves_after_removal(message):
+                    self.peer.handle_message(sender, message, now)
         except RemoteProtocolError as error:
             raise WireError(f"a message is invalid: {error}") from error
         except Exception as error:

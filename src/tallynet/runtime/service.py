@@ -95,6 +95,7 @@ async def _serve_storage(
     async with contextlib.AsyncExitStack() as resources:
         await resources.enter_async_context(serve_api(driver))
         resources.callback(driver.stop)
+        resources.push_async_callback(driver.flush_writes)
         await driver.start()
         log_info("started", port=config.member.port, api_port=config.api_port)
         report_start()

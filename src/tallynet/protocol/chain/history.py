@@ -168,7 +168,7 @@ class History:
             self._membership_heights.append(decision.height)
         for removal in decision.removals:
             self._removal_heights[removal.index] = decision.height
-        self.keyring = self.keyring.apply_orders(decision.key_orders)
+        self.keyring = self.keyring.apply_decision(decision)
         self.height += 1
         if decision.is_rebalance:
             self._placement_heights.append(self.height)

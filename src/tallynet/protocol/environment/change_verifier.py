@@ -37,9 +37,13 @@ def list_claims(keyring: Keyring, sources: Iterable[Decision | ChangeRequest]) -
     for source in sources:
         claims += ((keyring, member) for member in source.joins)
         claims += ((keyring, removal) for removal in source.removals)
+        signer = keyring
         for order in source.key_orders:
-            claims.append((keyring, order))
-            keyring = keyring.apply_orders([order])
+            claims.append((signer, order))
+            signer = signer.apply_orders([order])
+        if isinstance(source, Decision):
+            claims += ((keyring, removal) for removal in source.accepted_removals)
+            keyring = keyring.apply_decision(source)
     return claims
 
 

@@ -63,6 +63,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     join_nonces: tuple[Natural, ...] = ()
     key_orders: KeyOrders = ()  # they apply to the joins and removals of later decisions
     placement_version: Natural = 0  # of the placement that this decision starts, if it does
+    # A later decision applies them, whatever becomes of the peer that has submitted them.
+    accepted_removals: tuple[Removal, ...] = ()
 
     @property
     def changes_registry(self) -> bool:

@@ -1,11 +1,12 @@
 """Which keys may sign joins and removals. It begins with the genesis, and decisions change it."""
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Self
 
-from tallynet.protocol.genesis import Genesis, Member
+from tallynet.protocol.genesis import Genesis, Member, Removal
+from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.signatures import Change, verify_change
@@ -16,6 +17,8 @@ class Keyring:
     genesis_digest: bytes
     operator_public_key: bytes
     orders: tuple[KeyOrder, ...] = ()  # all that were applied, oldest first
+    # By peer: those that a decision has accepted and none has applied. A rotation voids none.
+    accepted_removals: Mapping[int, Removal] = field(default_factory=dict)
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -35,6 +38,8 @@ class Keyring:
         """Return whether a key that may sign `change` has done so."""
         if isinstance(change, KeyOrder) and change.sequence <= self.sequence:
             return False
+        if isinstance(change, Removal) and self.accepted_removals.get(change.index) == change:
+            return True
         return self._find_signing_order(change) is not None or verify_change(
             change, self.operator_public_key, self.genesis_digest
         )
@@ -45,8 +50,20 @@ class Keyring:
         for order in orders:
             is_rotation = order.action == "rotate"
             public_key = order.public_key if is_rotation else keyring.operator_public_key
-            keyring = Keyring(self.genesis_digest, public_key, (*keyring.orders, order))
+            keyring = replace(
+                keyring, operator_public_key=public_key, orders=(*keyring.orders, order)
+            )
         return keyring
+
+    def apply_decision(self, decision: Decision) -> "Keyring":
+        """The caller has verified the changes of `decision`."""
+        keyring = self.apply_orders(decision.key_orders)
+        if not (decision.accepted_removals or (decision.removals and self.accepted_removals)):
+            return keyring
+        accepted = {**self.accepted_removals, **{r.index: r for r in decision.accepted_removals}}
+        for removal in decision.removals:
+            accepted.pop(removal.index, None)
+        return replace(keyring, accepted_removals=accepted)
 
     def iterate_successors(self, orders: Iterable[KeyOrder]) -> Iterator["Keyring"]:
         """Yield this keyring, and the one after each newer order, until an order is not signed."""

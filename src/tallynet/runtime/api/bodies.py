@@ -68,6 +68,9 @@ class MemberList(Struct, frozen=True):
 
     last_final_round: int
     members: list[MemberEntry]
+    height: int = 0  # the list reflects the decisions below it
+    leaving: list[int] = []  # members whose removal a decision has accepted
+    removed: list[int] = []
 
 
 class CohortAttendance(Struct, frozen=True, kw_only=True):

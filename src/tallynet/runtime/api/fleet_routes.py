@@ -41,6 +41,8 @@ class FleetRoutes:
         if (status := self._driver.get_status()).state != "ready":  # the list may be out of date
             raise ApiError(503, "catching_up", f"the peer is not ready: {explain_status(status)}")
         members = self._peer.registry.members  # a decision between two steps does not change it
+        leaving = sorted(self._peer.keyring.accepted_removals)
+        removed = sorted(self._peer.registry.removed)
         last_rounds: dict[int, int] = {}
         for number, peers in self._last_voters.items():
             last_rounds |= dict.fromkeys(peers, number)
@@ -60,7 +62,9 @@ class FleetRoutes:
             )
             if count % _MEMBERS_PER_STEP == 0:
                 await asyncio.sleep(0)
-        return build_json_response(MemberList(status.last_final_round, entries))
+        return build_json_response(
+            MemberList(status.last_final_round, entries, status.height, leaving, removed)
+        )
 
     async def get_attendance(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import reduce
 from random import Random
 
 import numpy as np
@@ -21,6 +22,7 @@ from tallynet.protocol.messages.history import (
 )
 from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.keyring import Keyring
 
 CHANGES_PER_PAGE = 1_000  # joins and removals; a page ends with the decision that reaches it
 SECONDS_PER_CHANGE = 0.001  # to send a certificate at 1 Mbit/s
@@ -108,8 +110,8 @@ class CatchUp:
         for decision in page.decode_decisions():
             if decision.height == self._next_height + len(decisions):
                 decisions.append(decision)
-        orders = (order for decision in self._buffered for order in decision.key_orders)
-        return list_claims(self._history.keyring.apply_orders(orders), decisions)
+        keyring = reduce(Keyring.apply_decision, self._buffered, self._history.keyring)
+        return list_claims(keyring, decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
         if not page.decisions and sender == self._source and page.height > self._next_height:
@@ -163,7 +165,7 @@ class CatchUp:
         for height in range(start_height, self._history.height)[:DECISIONS_PER_PAGE]:
             decision = self._history.get_decision(height)
             decisions.append(decision.encoded)
-            change_count += len(decision.joins) + len(decision.removals)
+            change_count += len((*decision.joins, *decision.removals, *decision.accepted_removals))
             if change_count >= CHANGES_PER_PAGE:
                 break
         return decisions, change_count
