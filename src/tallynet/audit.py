@@ -224,7 +224,7 @@ def _read_chain(
                 f"expected {expected_position}",
             )
         _check_decision(decision, registry, genesis, keyring)
-        keyring = keyring.apply_orders(decision.key_orders)
+        keyring = keyring.apply_decision(decision)
         previous_hash = decision.compute_hash()
         yield decision, previous_hash, registry
         if isinstance(decision.outcome, Abort):

@@ -71,7 +71,7 @@ def test_repeated_install_updates_only_the_contacts(cluster, create_stopped_clus
     run_command("membership", "install", directory, cluster.directory / "sign")
 
     peer = load_peer_directory(directory)
-    assert (peer.config, [contact.index for contact in peer.contacts]) == (config, [3])
+    assert (peer.config, [contact.index for contact in peer.contacts]) == (config, [3, 2])
     run_operator_command("sign", other_cluster := create_stopped_cluster(1), *requests)
     arguments = ("membership", "install", directory, other_cluster.directory / "sign")
     assert "certificate of another network" in run_command(*arguments, exit_code=1)
@@ -258,8 +258,8 @@ def test_refused_removal_is_reported_and_blocks_no_later_one(create_running_clus
     assert (pending.count, pending.state) == (2, "refused")
 
     run_operator_command("revoke", cluster, 3)
-    assert "Submitted 1 removal" in run_command(*arguments, cluster.directory / "revoke")
-    wait_until(lambda: client.get_status().pending_removals is None)
+    assert "has applied 1 removal" in run_command(*arguments, cluster.directory / "revoke")
+    assert client.get_status().pending_removals is None
     assert [member.index for member in client.get_members().members] == [0, 1, 2]
 
 

@@ -112,7 +112,7 @@ def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers(
     other_peers = sorted(set(range(12)) - {leader, child})
     simulation.request_removal(simulation.nodes[other_peers[0]].process, [leader])
     run_round(simulation, other_peers)
-    assert leader not in simulation.registered
+    simulation.wait_until(lambda: leader not in simulation.registered, 30, "the removal")
     simulation.network.remove_cut(cut)
     # Only its missing readiness may make the child ping others, not a report of a lost quorum.
     simulation.network.lost_types = {HeartbeatReply}
@@ -190,8 +190,8 @@ def test_changes_are_merged_on_their_way_to_the_proposer_and_the_refusal_returns
     assert len(set().union(*senders.values())) >= 12
     assert max(map(len, senders.values())) <= 6  # the other voters of a cell, and a few forwarders
 
-    simulation.request_removal(simulation.nodes[5].process, range(24))
-    simulation.request_removal(simulation.nodes[40].process, range(24, 48))
+    simulation.request_removal(simulation.nodes[5].process, range(48))
+    simulation.request_removal(simulation.nodes[40].process, range(49))
     simulation.scheduler.advance_time(15)
     for peer in (5, 40):
         assert get_status(simulation, peer).pending_removals.state == "refused"

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+from msgspec.structs import replace
 
 from tallynet.cli.options import (
     EXISTING_DIRECTORY,
@@ -13,15 +14,16 @@ from tallynet.cli.options import (
     PORT,
     SECONDS,
 )
-from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
+from tallynet.cli.signing import check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
+from tallynet.cluster.removals import list_stranded_peers, submit_batch
 from tallynet.cluster.signing import sign_removals, sign_requests
-from tallynet.errors import OperatorError
-from tallynet.formatting import format_count
+from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Removal
-from tallynet.runtime.api.bodies import MemberEntry, MemberList, PeerStatus
+from tallynet.runtime.api.bodies import MemberEntry
+from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.documents import encode_document, read_document, write_document
 
 
@@ -94,13 +96,27 @@ def install_membership(peer_directory: Path, certificates_path: Path) -> None:
 @click.argument("indices", type=int, nargs=-1, required=True)
 @click.option("--output", type=OUTPUT_FILE, required=True, help="File for the signed removals.")
 @click.option("--force", is_flag=True, help="Also remove a peer whose index was issued twice.")
+@click.option(
+    "--confirm-loss",
+    "is_loss_confirmed",
+    is_flag=True,
+    help="State that these peers are gone for good. Each that does not answer is removed at once, "
+    "with any labels and votes that only it has. Use it after `submit` has named what is at stake.",
+)
 @peer_option
 def revoke_certificates(
-    directory: Path, indices: tuple[int, ...], output: Path, force: bool, client: Client | None
+    directory: Path,
+    indices: tuple[int, ...],
+    output: Path,
+    force: bool,
+    is_loss_confirmed: bool,
+    client: Client | None,
 ) -> None:
     """As the operator, offline: sign the removal of the peers INDICES."""
     check_output_path(directory, output)
-    removals = sign_removals(directory, indices, client, force=force)
+    removals = sign_removals(
+        directory, indices, client, force=force, is_loss_confirmed=is_loss_confirmed
+    )
     write_document(output, removals)
     click.echo(f"Signed {format_count(len(removals), 'removal')} for `tallynet membership submit`.")
 
@@ -109,23 +125,33 @@ def revoke_certificates(
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @click.argument("removals_path", metavar="REMOVALS", type=EXISTING_FILE)
 @click.option(
-    "--timeout", type=SECONDS, default=60.0, help="Longest wait for the network's answer."
+    "--timeout", type=SECONDS, default=180.0, help="Longest wait for the network's decision."
 )
 def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -> None:
-    """Submit signed REMOVALS through the running peer of PEER_DIRECTORY."""
+    """Submit signed REMOVALS through the running peer of PEER_DIRECTORY.
+
+    It succeeds once a decision has applied or recorded each of them.
+    """
     removals = read_document(removals_path, list[Removal])
     client = Client.from_peer_directory(peer_directory)
-    client.submit_removals(removals)
-    pending = wait_for_status(client, _has_removal_answer, timeout).pending_removals
-    count = format_count(len(removals), "removal")
-    if pending is None:
-        click.echo(f"The network has applied {count}.")
-    elif pending.state == "accepted":
-        click.echo(f"Submitted {count}; {pending.reason}.")
-    else:
-        raise OperatorError(
-            f"the network has not accepted {count}: {pending.reason}. The peer repeats the batch "
-            "for 10 minutes; see pending_removals in its status"
+    listing, indices = client.get_members(), {removal.index for removal in removals}
+    first_peer_count = len(read_genesis(peer_directory).members)
+    if stranded := list_stranded_peers(listing.members, indices, first_peer_count):
+        click.echo(
+            f"Warning: {format_peers(stranded)} may know only the servers that this batch removes. "
+            "A removed server tells a device its successors, so keep one running until each has "
+            "voted again. Otherwise the device needs `tallynet membership install` with new "
+            "certificates.",
+            err=True,
+        )
+    leaving = submit_batch(client, removals, listing, timeout)
+    if applied_count := len(indices) - len(leaving):
+        click.echo(f"The network has applied {format_count(applied_count, 'removal')}.")
+    if leaving:
+        click.echo(
+            f"Submitted {format_count(len(leaving), 'removal')}, which a decision has recorded; "
+            f"the other peers first copy labels and fragments. Keep {format_peers(leaving)} "
+            "running until removed."
         )
 
 
@@ -155,17 +181,13 @@ def list_members(peer_directory: Path, absent_round_count: int, output_format: s
         >= absent_round_count
     ]
     if output_format == "json":
-        click.echo(encode_document(MemberList(listing.last_final_round, members)), nl=False)
+        click.echo(encode_document(replace(listing, members=members)), nl=False)
     elif output_format == "indices":
         click.echo("".join(f"{member.index}\n" for member in members), nl=False)
     else:
         click.echo(_format_members(members))
         total = format_count(len(listing.members), "registered peer")
         click.echo(f"{len(members)} of {total}, after round {listing.last_final_round}.")
-
-
-def _has_removal_answer(status: PeerStatus) -> bool:
-    return status.pending_removals is None or status.pending_removals.state != "submitted"
 
 
 def _format_members(members: list[MemberEntry]) -> str:

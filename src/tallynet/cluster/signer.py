@@ -148,7 +148,7 @@ def _merge_decisions(
             )
     if (client := client or _find_running_peer(directory)) is not None:
         for decision in iterate_decisions(client, ledger.merged_height):
-            claims = list_claims(first_keyring.apply_orders(ledger.applied_orders), [decision])
+            claims = list_claims(ledger.build_applied_keyring(first_keyring), [decision])
             if not all(keyring.is_authorized(change) for keyring, change in claims):
                 raise OperatorError(f"decision {decision.height} has an invalid signature")
             ledger.merge_decision(decision)

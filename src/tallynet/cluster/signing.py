@@ -71,7 +71,12 @@ def sign_requests(
 
 
 def sign_removals(
-    directory: Path, indices: Sequence[int], client: Client | None = None, *, force: bool = False
+    directory: Path,
+    indices: Sequence[int],
+    client: Client | None = None,
+    *,
+    force: bool = False,
+    is_loss_confirmed: bool = False,
 ) -> list[Removal]:
     """Return the orders that remove the peers `indices` and revoke their keys.
 
@@ -90,7 +95,10 @@ def sign_removals(
                 )
         ledger.removed_indices.update(indices)
     keys = {member.index: member.public_key for member in ledger.joins}
-    removals = (Removal(index, public_key=keys.get(index, b"")) for index in sorted(set(indices)))
+    removals = (
+        Removal(index, public_key=keys.get(index, b""), is_loss_confirmed=is_loss_confirmed)
+        for index in sorted(set(indices))
+    )
     return [signer.sign_change(removal) for removal in removals]
 
 

@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
@@ -41,6 +42,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.records.handover import HandoverEvidence
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
@@ -56,6 +58,7 @@ from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.change_forwarder import ChangeForwarder
+from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
@@ -71,7 +74,7 @@ class Attempt:
         disk: Disk,
         random: Random,
         verifier: ChangeVerifier,
-        height: int,
+        history: History,
         cell: Cell,
         freshness: Freshness,
         labels: LabelStore,
@@ -89,6 +92,9 @@ class Attempt:
         self._nonce = environment.identity.nonce
         self._detector = detector
         self._disk = disk
+        self._labels = labels
+        self._repair = repair
+        height = history.height
         store, height_state = height_states.get_store(height), height_states.get_state(height)
         assert height_state is not None  # a peer enters a height only with the last final labels
         self.epoch = epoch = store.epoch
@@ -105,9 +111,7 @@ class Attempt:
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
-        self.relay = Relay(
-            environment, detector, epoch, self.fleet_acceptor, labels, lambda: repair.is_taking_over
-        )
+        self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, self._build_evidence)
         bases.remove_old_bases(epoch.height)
         self._disperser = Disperser(
             environment,
@@ -175,6 +179,7 @@ class Attempt:
             self.fleet_acceptor,
             self.relay,
             router,
+            PendingChanges(environment, history),
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self.handlers: dict[type, Callable[[int, Any], None]] = {
@@ -254,6 +259,13 @@ class Attempt:
                 self._warm_up()
         if self._warm_up_time is None and self.is_ready:
             self._ensure_connections()
+
+    def _build_evidence(self) -> HandoverEvidence:
+        own = PeerSet.from_indices([self._index])
+        return HandoverEvidence(
+            NO_PEERS if self._labels.find_missing_round() is None else own,
+            own if self._repair.is_taking_over else NO_PEERS,
+        )
 
     def _probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""

@@ -412,7 +412,7 @@ class Peer:
             self._disk,
             self._random,
             self._verifier,
-            self._history.height,
+            self._history,
             cell,
             self._freshness,
             self._labels,

@@ -1,5 +1,7 @@
 """Joins and removals on their way to the proposer."""
 
+from typing import Literal
+
 from msgspec import field
 
 from tallynet.consensus.messages import Natural
@@ -7,6 +9,9 @@ from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.key_order import KeyOrders
+
+# A blocked batch is accepted, but cannot take effect before some peer returns or the operator acts.
+Verdict = Literal["accepted", "blocked", "refused"]
 
 
 class JoinRequest(Message, tag=8):
@@ -24,12 +29,14 @@ class ChangeRequest(AttemptMessage, tag=27):
     age_seconds: Natural = 0  # how long the oldest has waited in this round, over all attempts
     key_orders: KeyOrders = ()
     level: Natural = 0  # of the receiver, in the tree of `services/routing/router.py`
+    # The peers of `removals`, as they were submitted, oldest first. Each has its own verdict.
+    batches: tuple[PeerSet, ...] = ()
 
 
 class RemovalReply(Message, tag=70):
-    """What the proposer's newest poll means for the removals of a `ChangeRequest`."""
+    """What the proposer's newest poll means for one batch of a `ChangeRequest`."""
 
     peers: PeerSet
-    is_refused: bool
+    verdict: Verdict
     reason: str
     level: Natural | None = None  # at which the receiver forwards; None for the origin

@@ -5,9 +5,12 @@ from collections.abc import Callable
 from msgspec.structs import astuple, replace
 
 from tallynet.consensus.messages import Ballot, Natural, Reply, Request
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.messages.base import AttemptMessage
+from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
+
+CHOSEN_POLL_NUMBER = 1  # of an Accept that repeats a proposal which is chosen
 
 
 class RelayRequest(AttemptMessage, tag=28):
@@ -16,7 +19,7 @@ class RelayRequest(AttemptMessage, tag=28):
     unreachable: PeerSet
     tail_count: Natural = 0  # the number of `RelayChunk`s that continue the entry of an Accept
     entry_hash: bytes = b""
-    # Of a Prepare. The proposer repeats one ballot under higher numbers to get new answers.
+    # The proposer repeats one request of a ballot under higher numbers to get new answers.
     poll_number: Natural = 0
 
 
@@ -35,9 +38,8 @@ class RelayReply(AttemptMessage, tag=29):
     reply: Reply
     unreachable: PeerSet
     is_complete: bool  # whether each peer of the subtree has replied or is unreachable
-    lacking_labels: PeerSet = NO_PEERS  # the responders that miss the labels of a final round
+    evidence: HandoverEvidence = NO_EVIDENCE
     chunk_count: Natural = 0
-    taking_over: PeerSet = NO_PEERS  # the responders that still copy data from leaving peers
     poll_number: Natural = 0
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> "RelayReply":
@@ -46,6 +48,5 @@ class RelayReply(AttemptMessage, tag=29):
             self,
             reply=replace(self.reply, responders=responders),
             unreachable=convert_set(self.unreachable),
-            lacking_labels=convert_set(self.lacking_labels),
-            taking_over=convert_set(self.taking_over),
+            evidence=self.evidence.convert_sets(convert_set),
         )

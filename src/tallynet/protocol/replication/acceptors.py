@@ -91,12 +91,16 @@ class FleetAcceptor(DurableAcceptor):
         self._labels = labels
         self._verified: _VerifiedEntry | None = None
 
-    def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
-        callback = partial(self._answer_request, request, send_reply)
+    def handle_request(
+        self, request: Request, send_reply: Callable[[Reply], None], is_chosen: bool = False
+    ) -> None:
+        callback = partial(self._answer_request, request, send_reply, is_chosen)
         claims = self._verifier.list_claims(list_proposed_decisions(request))
         self._verifier.call_when_verified(type(request), claims, callback)
 
-    def _answer_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
+    def _answer_request(
+        self, request: Request, send_reply: Callable[[Reply], None], is_chosen: bool
+    ) -> None:
         if isinstance(request, Accept) and not (
             request.start == 0 and len(request.entries) == 1 and self.verify_entry(*request.entries)
         ):
@@ -105,7 +109,16 @@ class FleetAcceptor(DurableAcceptor):
         elif self._index not in self._epoch.layout.fleet_rule.members:
             send_reply(Reply(request.ballot))  # an intermittent peer only keeps the labels
         else:
+            if is_chosen:
+                self._record_choice()
             super().handle_request(request, send_reply)
+
+    def _record_choice(self) -> None:
+        """A later process applies the verified proposal without the peers that it removes."""
+        assert self._verified is not None
+        decision = self._verified.proposal.decision
+        if all(removal.index != self._index for removal in decision.removals):
+            self._disk.write_row(Key(Table.CHOSEN, decision.height), decision.compute_hash())
 
     def verify_entry(self, entry: bytes) -> bool:
         """Return whether `entry` is valid. If so, keep it for `find_proposal`."""
@@ -139,7 +152,7 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("the decision corrects the uplink of an unregistered peer")
         if not all(epoch.registry.is_unused_index(member.index) for member in decision.joins):
             raise RemoteProtocolError("a peer joins with an index that is already used")
-        if any(map(epoch.registry.names_other_key, decision.removals)):
+        if any(map(epoch.registry.names_other_key, decision.removals + decision.accepted_removals)):
             raise RemoteProtocolError("a removal names another key than the registered one")
         if not isinstance(outcome, Final):
             return None

@@ -9,7 +9,8 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
-from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
+from tallynet.protocol.services.membership.pending_changes import PendingChanges
+from tallynet.protocol.services.membership.removal_policy import FleetState
 
 # While the number of reachable peers grows by this share, a blocked attempt may yet recover.
 RECOVERY_GROWTH_PERCENT = 2
@@ -98,8 +99,9 @@ class AbortPolicy:
             return None
         if self._changes.key_orders:
             return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
-        changes = self._changes.select_changes(fleet)
-        if changes.joins or changes.removals or changes.leaving - self._epoch.layout.leaving:
+        joins, _, plan = self._changes.select_changes(fleet)
+        is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
+        if joins or plan.applied or plan.accepted or is_outdated:
             return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
         return None
 

@@ -18,7 +18,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
-from tallynet.protocol.messages.relay import RelayReply
+from tallynet.protocol.messages.relay import CHOSEN_POLL_NUMBER, RelayReply
 from tallynet.protocol.messages.reports import CellReport, RouteRefused
 from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
@@ -30,6 +30,7 @@ from tallynet.protocol.records.decision import (
     decode_proposal,
     encode_proposal,
 )
+from tallynet.protocol.records.handover import NO_EVIDENCE
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
@@ -39,7 +40,8 @@ from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
-from tallynet.protocol.services.membership.pending_changes import FleetState, PendingChanges
+from tallynet.protocol.services.membership.pending_changes import PendingChanges
+from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
@@ -60,6 +62,7 @@ class Proposer:
         acceptor: FleetAcceptor,
         relay: Relay,
         router: Router,
+        changes: PendingChanges,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -71,7 +74,7 @@ class Proposer:
         self._acceptor = acceptor
         self._relay = relay
         self._child_level = router.top_level - 1
-        self._changes = PendingChanges(environment, height_state.epoch)
+        self._changes = changes
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
         self._policy = AbortPolicy(
@@ -89,7 +92,8 @@ class Proposer:
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
         self._refuted = NO_PEERS  # those that have answered while the cells reported them as lost
         self._has_quorum = True  # according to the cells' reports, at the last check
-        self._lacking_labels = self._taking_over = NO_PEERS  # of the last poll's responders
+        self._evidence = NO_EVIDENCE  # of the last poll's responders
+        self._accept_number = 0  # the poll number of the last Accept
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -193,9 +197,10 @@ class Proposer:
         self._is_poll_complete = False
         self._broadcast_request(self._poll.prepare, self._poll_number)
 
-    def _broadcast_accept(self, leader: Leader) -> None:
+    def _broadcast_accept(self, leader: Leader, poll_number: int = 0) -> None:
         self._ballot = self._poll = None  # a ballot has one proposal
-        self._broadcast_request(leader.build_accept(0), poll_number=0)
+        self._accept_number = poll_number
+        self._broadcast_request(leader.build_accept(0), poll_number)
 
     def _broadcast_request(self, request: Request, poll_number: int) -> None:
         self._request_time = self._clock.now
@@ -208,7 +213,7 @@ class Proposer:
         leader = self._poll or self._leader
         if leader is None or message.reply.ballot != leader.ballot:
             return
-        expected = (True, 0) if leader.entries else (False, self._poll_number)
+        expected = (True, self._accept_number) if leader.entries else (False, self._poll_number)
         if (message.is_accept, message.poll_number) != expected:
             return
         if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
@@ -219,9 +224,11 @@ class Proposer:
         leader.check_quorums(message.unreachable)
         if leader.is_prepared:
             self._leader, self._poll, self._is_blocked = leader, None, False
-            self._lacking_labels, self._taking_over = message.lacking_labels, message.taking_over
-        if leader.commit_length:
+            self._evidence = message.evidence
+        if leader.commit_length and self._can_announce(leader.entries[0], message):
             self._announce_decision(leader.entries[0])
+        elif leader.commit_length and self._accept_number != CHOSEN_POLL_NUMBER:
+            self._broadcast_accept(leader, CHOSEN_POLL_NUMBER)
         elif leader.higher_ballot is not None and not self._is_accept_in_progress(message):
             self._outbox.count_mark(Mark.PROPOSER_PREEMPTED)
             self._ballots.handle_preemption(leader.higher_ballot)
@@ -238,6 +245,18 @@ class Proposer:
             self._broadcast_accept(leader)
         elif leader.is_prepared and not leader.entries:
             self._handle_poll_quorum(leader.promised, message.is_complete)
+
+    def _can_announce(self, entry: bytes, message: RelayReply) -> bool:
+        """A decision that removes acceptors waits until a quorum of the others has it as chosen.
+
+        Once it is announced, the operator may discard the quorum from which it could be learned.
+        """
+        decision, acceptors = decode_proposal(entry).decision, self._epoch.registry.acceptors
+        if (remaining := acceptors - collect_indices(decision.removals)) == acceptors:
+            return True
+        quorum = compute_share(len(remaining), self._settings.quorum_percent)
+        informed = message.reply.responders.members & remaining
+        return message.poll_number == CHOSEN_POLL_NUMBER and len(informed) >= quorum
 
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.supervisor.record_poll(has_quorum=True)
@@ -271,18 +290,19 @@ class Proposer:
         if outcome is None:
             return
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
-        fleet = self._describe_fleet(leader, reachable)
-        joins, nonces, removals, leaving = self._changes.select_changes(fleet)
+        fleet = self._describe_fleet(leader, reachable)._replace(is_final=result is not None)
+        joins, nonces, plan = self._changes.select_changes(fleet)
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(
             *epoch.position,
             outcome,
             reachable,
             joins,
-            removals,
+            plan.applied,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
-            leaving=leaving,
+            leaving=plan.leaving,
+            accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
         )
@@ -296,7 +316,7 @@ class Proposer:
         self._broadcast_accept(leader)
 
     def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
-        return FleetState(reachable, leader.promised, self._lacking_labels, self._taking_over)
+        return FleetState(reachable, leader.promised, self._evidence)
 
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None

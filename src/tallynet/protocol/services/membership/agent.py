@@ -13,9 +13,7 @@ from tallynet.protocol.interface import PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
-
-# A removal that the proposer keeps refusing is dropped after this many seconds.
-REMOVAL_LIFETIME_SECONDS = 600.0
+from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 
 
 @dataclass
@@ -50,9 +48,7 @@ class MembershipAgent:
         self._history = history
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
-        self._removals: dict[int, tuple[Removal, float]] = {}  # with its expiry
-        self._removal_time = math.inf  # when the oldest of them was submitted
-        self._removal_reply: RemovalReply | None = None
+        self._removals = RemovalBatches(environment.clock, history)
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
         self._key_orders: tuple[KeyOrder, ...] = ()
@@ -63,30 +59,16 @@ class MembershipAgent:
         self._retries = detector.create_retries()
 
     def submit_removals(self, removals: list[Removal]) -> None:
-        """A batch that is refused would cause the refusal of this one too, so it is withdrawn."""
-        if self._removal_reply is not None and self._removal_reply.is_refused:
-            self._removals = {}
-        self._removal_reply = None
-        self._discard_unauthorized_changes()
-        if not self._list_removals():
-            self._removal_time = self._clock.now
-        expiry = self._clock.now + REMOVAL_LIFETIME_SECONDS
-        self._removals |= {removal.index: (removal, expiry) for removal in removals}
+        self._removals.add_batch(removals)
         self._retries = self._detector.create_retries()
         self._clock.schedule_tick()
 
     def describe_removals(self) -> PendingRemovals | None:
-        if not (count := len(self._removals.keys() - self._history.epoch.registry.removed)):
-            return None
-        if (reply := self._removal_reply) is None:
-            return PendingRemovals(count, "submitted", "the proposer has not answered yet")
-        return PendingRemovals(count, "refused" if reply.is_refused else "accepted", reply.reason)
+        return self._removals.describe_removals()
 
     def handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
-        if sender in self._history.epoch.registry.members and set(reply.peers) == set(
-            self._removals
-        ):
-            self._removal_reply = reply
+        if sender in self._history.epoch.registry.members:
+            self._removals.handle_reply(reply)
 
     def submit_key_orders(self, orders: Iterable[KeyOrder]) -> None:
         """They do not expire, since the proposer has no reason to refuse them."""
@@ -116,6 +98,7 @@ class MembershipAgent:
         if epoch.round_number != self._round_number:
             self._round_number, self._round_time = epoch.round_number, self._clock.now
         self._discard_unauthorized_changes()
+        self._removals.discard_removals()
         nonces = self._watch_joining_processes()
         if nonces != self._requested_nonces:
             self._requested_nonces, self._retries = nonces, self._detector.create_retries()
@@ -132,25 +115,27 @@ class MembershipAgent:
             if joins:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
-            if (removals := self._list_removals()) or joins or self._key_orders or is_withdrawing:
-                age = self._compute_age_seconds(nonces)
-                request = ChangeRequest(
-                    epoch.height, joins, removals, nonces, age, self._key_orders
-                )
-                self._outbox.send_message(leader, request)
+            request = ChangeRequest(
+                epoch.height,
+                joins,
+                self._removals.list_removals(),
+                nonces,
+                self._compute_age_seconds(nonces),
+                self._key_orders,
+                batches=self._removals.list_batches(),
+            )
+            self._outbox.send_message(leader, request)
 
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
         """A change can take several decisions, and waits for a slow round only once."""
         start_times = [self._joining[index].start_time for index in joining]
-        start_times.append(self._removal_time if self._removals else self._clock.now)
+        start_times.append(self._removals.start_time)
         return int(max(0, self._clock.now - max(min(start_times), self._round_time)))
 
     def _discard_unauthorized_changes(self) -> None:
         """After a key order, the proposer would refuse a whole request for one such change."""
         if (keyring := self._history.keyring) is self._keyring:
             return
-        if keyring.operator_public_key != self._keyring.operator_public_key:
-            self._removals = {}
         self._joining = {i: p for i, p in self._joining.items() if keyring.is_authorized(p.member)}
         self._key_orders, self._keyring = keyring.select_orders(self._key_orders), keyring
 
@@ -183,15 +168,3 @@ class MembershipAgent:
                 index, process.first_request_time + timing.ping_interval_seconds
             )
         }
-
-    def _list_removals(self) -> list[Removal]:
-        """Drop those that have expired or taken effect. That of a leaving peer does not expire."""
-        epoch, now = self._history.epoch, self._clock.now
-        renewed_expiry = now + REMOVAL_LIFETIME_SECONDS
-        self._removals = {
-            index: (removal, renewed_expiry if index in epoch.layout.leaving else expiry)
-            for index, (removal, expiry) in self._removals.items()
-            if now < expiry
-            and not (index in epoch.registry.removed or epoch.registry.names_other_key(removal))
-        }
-        return [removal for removal, _ in self._removals.values()]

@@ -9,12 +9,12 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
+from tallynet.protocol.services.membership.removal_policy import merge_removals
 
 # Each message has all changes. The first leaves at once, since a height can be short, and the delay
 # before each further one doubles from this value.
@@ -60,14 +60,12 @@ class ChangeForwarder:
         level.requests[sender] = (request, now)
 
     def handle_reply(self, reply: RemovalReply) -> None:
-        """The verdict is on all pending removals, so it answers each request that it covers."""
         if reply.level not in self._levels:
             return
         child_level = reply.level - 1 if reply.level else None
         for sender, (request, _) in self._levels[reply.level].requests.items():
-            peers = PeerSet.from_indices(removal.index for removal in request.removals)
-            if peers and peers <= reply.peers:
-                self._outbox.send_message(sender, replace(reply, peers=peers, level=child_level))
+            if reply.peers in request.batches:
+                self._outbox.send_message(sender, replace(reply, level=child_level))
 
     def check_timeouts(self) -> None:
         for index, level in list(self._levels.items()):
@@ -101,9 +99,10 @@ class ChangeForwarder:
         return ChangeRequest(
             self._height,
             [joins[index][0] for index in indices],
-            list({removal.index: removal for r in requests for removal in r.removals}.values()),
+            list(merge_removals(item for r in requests for item in r.removals).values()),
             {index: joins[index][1] for index in indices},
             int(max([0, *ages])),
             max((request.key_orders for request in requests), key=len, default=()),
             next_index,
+            tuple(dict.fromkeys(batch for request in requests for batch in request.batches)),
         )

@@ -4,39 +4,31 @@ import bisect
 import math
 from typing import NamedTuple
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
-from tallynet.formatting import format_count
-from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.key_order import KeyOrder
-from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.services.membership.removal_policy import (
+    FleetState,
+    RemovalPlan,
+    RemovalPolicy,
+    collect_indices,
+    merge_removals,
+)
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
 MAX_JOINS_PER_DECISION = 1_000
-# In a large fleet some process has always just started, and not yet examined its rounds. One peer
-# in this many may therefore still be taking over when the leaving peers are removed.
-PEERS_PER_UNFINISHED_HANDOVER = 1_000
-
-
-class FleetState(NamedTuple):
-    """What the proposer knows of the registered peers. Its last poll has all but `reachable`."""
-
-    reachable: PeerSet
-    responders: Responders
-    lacking_labels: PeerSet
-    taking_over: PeerSet
 
 
 class Changes(NamedTuple):
     joins: tuple[Member, ...]
     join_nonces: tuple[int, ...]
-    removals: tuple[Removal, ...]
-    leaving: PeerSet
+    removals: RemovalPlan
 
 
 class _Join(NamedTuple):
@@ -49,11 +41,13 @@ class _Join(NamedTuple):
 class PendingChanges:
     """The changes that were requested in one attempt. Each expires unless it is repeated.
 
-    A *forwarder* is a child of the proposer in the router's tree.
+    The removals that an earlier decision has accepted need no request. A *forwarder* is a child of
+    the proposer in the router's tree.
     """
 
-    def __init__(self, environment: Environment, epoch: Epoch) -> None:
-        self.start_time = math.inf
+    def __init__(self, environment: Environment, history: History) -> None:
+        epoch = history.epoch
+        self._request_time = math.inf  # since when the requested changes have waited
         self.removal_time = -math.inf  # of the last change to the requested removals
         self.key_orders: tuple[KeyOrder, ...] = ()  # a decision always applies them
         self._clock = environment.clock
@@ -62,13 +56,27 @@ class PendingChanges:
         self._timing = environment.identity.timing
         self._height = epoch.height
         self._registry = epoch.registry
-        self._leaving = epoch.layout.leaving
+        self._policy = RemovalPolicy(self._settings, history)
+        self._accepted_time = math.inf  # since when the accepted removals have waited
+        if history.keyring.accepted_removals and (
+            environment.identity.index in epoch.layout.iterate_proposers(epoch.height)
+        ):  # they wait for a slow round only once
+            self._accepted_time = self._clock.now if epoch.attempt == 1 else -math.inf
         self._joins: dict[int, _Join] = {}
         self._removals: dict[int, tuple[list[Removal], float]] = {}  # by forwarder, with expiry
-        self._unanswered: dict[int, PeerSet] = {}  # by forwarder: the peers to remove
+        self._batches: dict[int, tuple[PeerSet, ...]] = {}  # by forwarder
+        self._unanswered: set[int] = set()  # forwarders
         self._expiry = -math.inf  # of the last change
 
     def __bool__(self) -> bool:
+        return self._has_requests or self._accepted_time < math.inf
+
+    @property
+    def start_time(self) -> float:
+        return min(self._accepted_time, self._request_time if self._has_requests else math.inf)
+
+    @property
+    def _has_requests(self) -> bool:
         return self._clock.now < self._expiry and bool(
             self._joins or self._removals or self.key_orders
         )
@@ -76,9 +84,9 @@ class PendingChanges:
     def handle_request(self, forwarder: int, request: ChangeRequest) -> None:
         """The request replaces the changes that `forwarder` has requested before."""
         now, registry = self._clock.now, self._registry
-        if not self:
-            self.start_time, self._joins, self._removals = now, {}, {}
-        self.start_time = min(self.start_time, now - request.age_seconds)
+        if not self._has_requests:
+            self._request_time, self._joins, self._removals = now, {}, {}
+        self._request_time = min(self._request_time, now - request.age_seconds)
         expiry = now + self._timing.demand_lease_seconds
         self.key_orders = max(self.key_orders, request.key_orders, key=len)
         if request.joins or request.removals or request.key_orders:
@@ -96,7 +104,8 @@ class PendingChanges:
         ]
         if removals:
             self._removals[forwarder] = (removals, expiry)
-            self._unanswered[forwarder] = PeerSet.from_indices(r.index for r in request.removals)
+            self._batches[forwarder] = request.batches or (collect_indices(removals),)
+            self._unanswered.add(forwarder)
             if removals != previous_removals:
                 self.removal_time = now
 
@@ -104,16 +113,18 @@ class PendingChanges:
         """`fleet` is from a poll that began after `removal_time`."""
         if not self._unanswered:
             return
-        changes, removals = self.select_changes(fleet), self._collect_removals().values()
-        refusal = self._find_refusal(self._registry.apply_changes(changes.joins, removals), fleet)
-        if len(changes.removals) == len(removals):
-            verdict = (False, "the next decision applies the batch")
-        else:
-            verdict = (bool(refusal), refusal or "the other peers first copy labels and fragments")
-        for forwarder, peers in self._unanswered.items():
-            reply = RemovalReply(self._height, peers, *verdict, child_level)
-            self._outbox.send_message(forwarder, reply)
-        self._unanswered = {}
+        plan = self.select_changes(fleet).removals
+        waiting = PeerSet.from_indices(self._collect_removals()) - collect_indices(plan.applied)
+        for forwarder in sorted(self._unanswered):
+            for batch in self._batches[forwarder]:
+                verdict, reason = plan.verdict
+                if batch in plan.refusals:
+                    verdict, reason = "refused", plan.refusals[batch]
+                elif not batch & waiting:
+                    verdict, reason = "accepted", "the next decision applies the batch"
+                reply = RemovalReply(self._height, batch, verdict, reason, child_level)
+                self._outbox.send_message(forwarder, reply)
+        self._unanswered = set()
 
     def select_changes(self, fleet: FleetState) -> Changes:
         now, removals = self._clock.now, self._collect_removals()
@@ -126,12 +137,21 @@ class PendingChanges:
             fleet,
         )
         members = tuple(join.member for join in joins)
-        selected, leaving = self._select_removals(list(removals.values()), members, fleet)
-        return Changes(members, tuple(join.nonce for join in joins), tuple(selected), leaving)
+        # A forwarder keeps its position, so that its batches keep their priority.
+        batches = (b for f, items in self._batches.items() if self._is_current(f) for b in items)
+        plan = self._policy.plan_removals(batches, removals, members, fleet)
+        if plan.refusals:
+            self._outbox.count_mark(Mark.REMOVAL_REFUSED)
+        if plan.accepted or plan.leaving:
+            self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
+        return Changes(members, tuple(join.nonce for join in joins), plan)
+
+    def _is_current(self, forwarder: int) -> bool:
+        return forwarder in self._removals and self._clock.now < self._removals[forwarder][1]
 
     def _collect_removals(self) -> dict[int, Removal]:
-        batches = (batch for batch, expiry in self._removals.values() if self._clock.now < expiry)
-        return dict(sorted({item.index: item for batch in batches for item in batch}.items()))
+        forwarders = filter(self._is_current, self._removals)
+        return merge_removals(item for f in forwarders for item in self._removals[f][0])
 
     def _limit_joins(self, joins: list[_Join], fleet: FleetState) -> list[_Join]:
         """Return as many as leave a quorum even if none of them ever answers, but at least one.
@@ -150,58 +170,3 @@ class PendingChanges:
             return not rule.is_quorum(responders, unreachable=rule.members)
 
         return joins[: max(1, bisect.bisect(range(1, len(joins) + 1), False, key=costs_quorum))]
-
-    def _select_removals(
-        self, removals: list[Removal], joins: tuple[Member, ...], fleet: FleetState
-    ) -> tuple[list[Removal], PeerSet]:
-        """Return the removals that take effect, and the peers that hand their data over first."""
-        registry = self._registry
-        if not removals:
-            return [], NO_PEERS
-        # These cost nothing, and would otherwise keep their devices from an answer.
-        unregistered = [item for item in removals if item.index not in registry.members]
-        after = registry.apply_changes(joins, removals)
-        if self._find_refusal(after, fleet):
-            self._outbox.count_mark(Mark.REMOVAL_REFUSED)
-            return unregistered, NO_PEERS
-        servers = _select_inbound(registry, fleet.reachable)
-        # One that fails while it is leaving may return with data that no other peer has yet.
-        leaving = (servers | self._leaving) - after.indices
-        unfinished = (fleet.taking_over | (servers - fleet.responders.members)) & after.indices
-        if leaving and (
-            leaving - self._leaving
-            or len(unfinished) > len(servers) // PEERS_PER_UNFINISHED_HANDOVER
-        ):
-            self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
-            removals = [item for item in removals if item.index not in leaving]
-            after = registry.apply_changes(joins, removals)
-        if self._find_refusal(after, fleet) or not _keeps_labels(after, fleet):
-            self._outbox.count_mark(Mark.REMOVAL_DEFERRED)
-            removals = unregistered
-        return removals, leaving - PeerSet.from_indices(item.index for item in removals)
-
-    def _find_refusal(self, registry: Registry, fleet: FleetState) -> str:
-        """Return why `registry` would have no quorum, or "" if it would have one."""
-        remaining = fleet.reachable & registry.acceptors
-        if len(remaining) < (quorum := registry.compute_decision_quorum(self._settings)):
-            peers = format_count(len(remaining), "reachable peer")
-            return f"{peers} would remain, and the quorum would be {quorum:,}"
-        if 2 * len(fleet.responders.wiped & registry.acceptors) > len(registry.acceptors):
-            return "over half of the remaining peers have lost their disks"
-        if not _select_inbound(registry, remaining):
-            return "no reachable peer that accepts connections would remain"
-        return ""
-
-
-def _keeps_labels(registry: Registry, fleet: FleetState) -> bool:
-    """Labels cannot be recomputed, so a peer that has them all stays until most servers do.
-
-    Outbound-only peers do not count: a new peer cannot dial them.
-    """
-    with_labels = fleet.responders.members - fleet.lacking_labels
-    servers = _select_inbound(registry, fleet.reachable)
-    return with_labels <= registry.indices or 2 * len(with_labels & servers) > len(servers)
-
-
-def _select_inbound(registry: Registry, peers: PeerSet) -> PeerSet:
-    return peers & registry.indices & PeerSet.from_mask(registry.members.is_dialable)

@@ -12,14 +12,19 @@ from dataclasses import dataclass, field
 from tallynet.consensus.messages import Accept, Ballot, Reply, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import Retries
-from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
+from tallynet.protocol.messages.relay import (
+    CHOSEN_POLL_NUMBER,
+    RelayChunk,
+    RelayReply,
+    RelayRequest,
+)
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset
+from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.services.routing.chunked_request import (
     CHEAP_CHUNK_COUNT,
@@ -50,8 +55,7 @@ class _Broadcast:
     poll_number: int
     shared_suspicions: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
-    lacking_labels: PeerSet = NO_PEERS
-    taking_over: PeerSet = NO_PEERS
+    evidence: HandoverEvidence = NO_EVIDENCE
     start_time: float = 0.0
     expiry: float = 0.0
     source: int = 0  # of the request or the last chunk
@@ -73,6 +77,10 @@ class _Broadcast:
         return isinstance(self.chunks.head, Accept)
 
     @property
+    def is_chosen(self) -> bool:
+        return self.is_accept and self.poll_number == CHOSEN_POLL_NUMBER
+
+    @property
     def position(self) -> tuple[Ballot, bool, int]:
         """A request replaces one with a lower position."""
         return self.ballot, self.is_accept, self.poll_number
@@ -85,8 +93,7 @@ class Relay:
         detector: FailureDetector,
         epoch: Epoch,
         acceptor: FleetAcceptor,
-        labels: LabelStore,
-        is_taking_over: Callable[[], bool],
+        build_evidence: Callable[[], HandoverEvidence],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -98,8 +105,7 @@ class Relay:
         self._layout = epoch.layout
         self._acceptors = epoch.registry.acceptors
         self._acceptor = acceptor
-        self._labels = labels
-        self._is_taking_over = is_taking_over
+        self._build_evidence = build_evidence
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
 
     @property
@@ -233,8 +239,7 @@ class Relay:
             if message.node in broadcast.withheld_nodes:
                 broadcast.withheld_nodes.remove(message.node)
                 self._send_chunks(broadcast, message.node, sender, start=message.chunk_count)
-            broadcast.lacking_labels |= message.lacking_labels
-            broadcast.taking_over |= message.taking_over
+            broadcast.evidence |= message.evidence
             is_complete = message.is_complete and not self._bypass_server(
                 broadcast, sender, message
             )
@@ -304,7 +309,8 @@ class Relay:
         )
         if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
             broadcast.chunks = accepted_chunks
-            if self._acceptor.state.log.ballot != chunks.head.ballot:  # else it is a substitute
+            is_substitute = self._acceptor.state.log.ballot == chunks.head.ballot
+            if broadcast.is_chosen or not is_substitute:
                 broadcast.withheld_nodes = set(pending_nodes)
         broadcast.shared_suspicions = suspicions
         broadcast.start_time = self._clock.now
@@ -338,12 +344,12 @@ class Relay:
             self._schedule_reply(broadcast, PROGRESS_REPLY_DELAY_SECONDS)
         elif node in broadcast.pending_nodes:
             request = broadcast.chunks.assemble_request()
-            if self._labels.find_missing_round() is not None:
-                broadcast.lacking_labels |= PeerSet.from_indices([self._index])
-            if self._is_taking_over():
-                broadcast.taking_over |= PeerSet.from_indices([self._index])
+            if not broadcast.is_accept:
+                broadcast.evidence |= self._build_evidence()
             self._acceptor.handle_request(
-                request, lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True)
+                request,
+                lambda reply: self._merge_reply(broadcast, node, reply, is_complete=True),
+                broadcast.is_chosen,
             )
 
     def _forward_request(self, broadcast: _Broadcast) -> None:
@@ -429,8 +435,7 @@ class Relay:
                 broadcast.reply,
                 broadcast.unreachable,
                 is_complete=not broadcast.pending_nodes,
-                lacking_labels=broadcast.lacking_labels,
-                taking_over=broadcast.taking_over,
+                evidence=broadcast.evidence,
                 poll_number=broadcast.poll_number,
                 chunk_count=len(broadcast.chunks.tail),
             )

@@ -1,0 +1,105 @@
+"""Follows a submitted batch of removals through the decisions of the network."""
+
+import time
+from collections.abc import Collection
+from typing import NamedTuple
+
+from tallynet.client import Client
+from tallynet.errors import OperatorError
+from tallynet.formatting import format_peers
+from tallynet.protocol.genesis import Removal
+from tallynet.protocol.records.decision import Decision
+from tallynet.runtime.api.bodies import MemberEntry, MemberList, PeerStatus
+
+POLL_SECONDS = 0.1
+
+
+class BatchProgress(NamedTuple):
+    """What the chain shows of a batch, by peer index."""
+
+    registered: set[int]  # not removed yet
+    unrecorded: set[int]  # of those: no decision has accepted their removal
+    is_reachable: bool = False  # whether the last decision lists all of `registered` as reachable
+
+    def apply_decision(self, decision: Decision) -> "BatchProgress":
+        registered = self.registered - {removal.index for removal in decision.removals}
+        unrecorded = self.unrecorded - {removal.index for removal in decision.accepted_removals}
+        is_reachable = all(index in decision.reachable for index in registered)
+        return BatchProgress(registered, unrecorded & registered, is_reachable)
+
+
+def submit_batch(
+    client: Client, removals: list[Removal], listing: MemberList, timeout_seconds: float
+) -> set[int]:
+    """Return the peers that are leaving, once the chain has removed or recorded each of the batch.
+
+    A peer that is unreachable cannot hand over, so the call waits for its removal. It raises
+    `OperatorError` if the batch is refused, blocked, dropped, or not recorded in time.
+    """
+    deadline = time.monotonic() + timeout_seconds
+    registered = {removal.index for removal in removals}.difference(listing.removed)
+    progress = BatchProgress(registered, registered.difference(listing.leaving))
+    height = listing.height - 1  # the last decision is read for its reachable peers
+    client.submit_removals(removals)
+    while True:
+        status = client.get_status()
+        while height < status.height:
+            progress = progress.apply_decision(Decision.decode_record(client.get_decision(height)))
+            height += 1
+        if status.cause == "removed":
+            progress.registered.discard(status.peer)
+        pending, is_expired = status.pending_removals, time.monotonic() >= deadline
+        is_accepted = not progress.unrecorded and pending and pending.state == "accepted"
+        if not progress.registered or (is_accepted and (progress.is_reachable or is_expired)):
+            return progress.registered
+        _check_pending_batch(status, progress, is_expired)
+        time.sleep(POLL_SECONDS)
+
+
+def list_stranded_peers(
+    members: list[MemberEntry], indices: Collection[int], first_peer_count: int
+) -> list[int]:
+    """Return the sleeping devices that may know no server besides the peers `indices`.
+
+    A device knows the first peers, the servers that were signed before it, and those that joined
+    in a round before one in which it has voted.
+    """
+    servers = [m for m in members if not (m.outbound_only or m.intermittent)]
+    remaining = [server for server in servers if server.index not in indices]
+    if len(remaining) in (0, len(servers)):
+        return []
+    lowest_index = min(server.index for server in remaining)
+    first_round = min(server.first_round for server in remaining)
+    return [
+        member.index
+        for member in members
+        if (member.outbound_only or member.intermittent)
+        and member.index not in indices
+        and lowest_index >= max(first_peer_count, member.index)
+        and (member.last_round or 0) <= first_round
+    ]
+
+
+def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired: bool) -> None:
+    subject, pending = (
+        f"the removal of {format_peers(progress.registered)}",
+        status.pending_removals,
+    )
+    if status.cause == "removed":
+        raise OperatorError(
+            f"peer {status.peer} is removed, and cannot follow {subject}; "
+            "submit the file through another peer"
+        )
+    if pending is None:
+        raise OperatorError(
+            f"{subject} has not taken effect, and peer {status.peer} has dropped it: the operator "
+            "key was rotated, the peer has restarted, or 10 minutes have passed. Submit it again; "
+            "after a rotation, sign it again first"
+        )
+    if pending.state == "blocked":
+        raise OperatorError(f"{subject} is recorded, but cannot take effect: {pending.reason}")
+    if pending.state == "refused" or is_expired:
+        raise OperatorError(
+            f"the network has not accepted {subject}: {pending.reason}. The peer repeats the batch "
+            "for 10 minutes; see pending_removals in its status"
+        )

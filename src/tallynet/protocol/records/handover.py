@@ -1,0 +1,68 @@
+"""What the responders of a poll state about their shares of the network's data."""
+
+from collections.abc import Callable, Iterable
+from typing import Annotated, Self
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+
+MAX_RANGE_COUNT = 16
+
+# The first and the last round of each range, ascending.
+RoundRanges = Annotated[tuple[tuple[Natural, Natural], ...], Meta(max_length=MAX_RANGE_COUNT)]
+
+
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> RoundRanges:
+    """Return the union. Beyond `MAX_RANGE_COUNT`, the last range also covers the gaps."""
+    merged: list[tuple[int, int]] = []
+    for first, last in sorted(ranges):
+        if merged and (first <= merged[-1][1] + 1 or len(merged) == MAX_RANGE_COUNT):
+            merged[-1] = (merged[-1][0], max(merged[-1][1], last))
+        else:
+            merged.append((first, last))
+    return tuple(merged)
+
+
+def format_ranges(ranges: RoundRanges) -> str:
+    texts = (str(first) if first == last else f"{first} to {last}" for first, last in ranges)
+    return f"round{'' if ranges[0][0] == ranges[-1][1] else 's'} {', '.join(texts)}"
+
+
+class HandoverEvidence(Struct, frozen=True, array_like=True):
+    """A responder that is not in one of the sets has confirmed the opposite.
+
+    An acceptor replies after an fsync, so a confirmation is about its disk. A peer that is no
+    responder has confirmed nothing.
+    """
+
+    lacking_labels: PeerSet = NO_PEERS  # they miss the labels of a final round
+    taking_over: PeerSet = NO_PEERS  # they miss a part of their share
+    carrying_votes: PeerSet = NO_PEERS  # cell leaders that search for votes of an aborted attempt
+    # What a responder cannot copy while some peer is silent.
+    blocked_labels: RoundRanges = ()
+    blocked_tallies: RoundRanges = ()
+
+    def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
+        if other == NO_EVIDENCE:
+            return self
+        return HandoverEvidence(
+            self.lacking_labels | other.lacking_labels,
+            self.taking_over | other.taking_over,
+            self.carrying_votes | other.carrying_votes,
+            merge_ranges(self.blocked_labels + other.blocked_labels),
+            merge_ranges(self.blocked_tallies + other.blocked_tallies),
+        )
+
+    def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
+        return replace(
+            self,
+            lacking_labels=convert_set(self.lacking_labels),
+            taking_over=convert_set(self.taking_over),
+            carrying_votes=convert_set(self.carrying_votes),
+        )
+
+
+NO_EVIDENCE = HandoverEvidence()

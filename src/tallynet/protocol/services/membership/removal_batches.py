@@ -1,0 +1,120 @@
+"""The batches of removals that were submitted through this peer, each with its own verdict."""
+
+from dataclasses import dataclass
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.clock import Clock
+from tallynet.protocol.genesis import Removal
+from tallynet.protocol.interface import PendingRemovals
+from tallynet.protocol.messages.membership import RemovalReply
+from tallynet.protocol.services.membership.removal_policy import collect_indices, merge_removals
+
+# A removal that no decision has accepted is dropped after this many seconds.
+REMOVAL_LIFETIME_SECONDS = 600.0
+
+
+@dataclass
+class _Batch:
+    removals: list[Removal]  # those that are not applied
+    peers: PeerSet
+    operator_public_key: bytes
+    submission_time: float
+    reply: RemovalReply | None = None
+    checked_height: int = 0
+    is_recorded: bool = False  # whether a decision has accepted it
+
+
+class RemovalBatches:
+    """A recorded batch takes effect without this peer, which repeats it only for the verdict."""
+
+    def __init__(self, clock: Clock, history: History) -> None:
+        self._clock = clock
+        self._history = history
+        self._batches: list[_Batch] = []  # oldest first
+
+    def __bool__(self) -> bool:
+        return bool(self._batches)
+
+    @property
+    def start_time(self) -> float:
+        return self._batches[0].submission_time if self._batches else self._clock.now
+
+    def add_batch(self, removals: list[Removal]) -> None:
+        """It withdraws the refused batches, which an operator expects to have no effect."""
+        peers, public_key = collect_indices(removals), self._history.keyring.operator_public_key
+        self._batches = [
+            batch
+            for batch in self._batches
+            if batch.peers != peers and (batch.reply is None or batch.reply.verdict != "refused")
+        ]
+        self._batches.append(_Batch(removals, peers, public_key, self._clock.now))
+        self.discard_removals()
+
+    def handle_reply(self, reply: RemovalReply) -> None:
+        for batch in self._batches:
+            if batch.peers == reply.peers:
+                batch.reply = reply
+
+    def discard_removals(self) -> None:
+        """Drop those that have taken effect, have expired, or have become void."""
+        for batch in self._batches:
+            if batch.checked_height != self._history.height:
+                self._update_batch(batch)
+        oldest_time = self._clock.now - REMOVAL_LIFETIME_SECONDS
+        self._batches = [
+            batch
+            for batch in self._batches
+            if batch.removals and (batch.is_recorded or batch.submission_time > oldest_time)
+        ]
+
+    def list_removals(self) -> list[Removal]:
+        removals = (removal for batch in self._batches for removal in batch.removals)
+        return list(merge_removals(removals).values())
+
+    def list_batches(self) -> tuple[PeerSet, ...]:
+        return tuple(batch.peers for batch in self._batches)
+
+    def describe_removals(self) -> PendingRemovals | None:
+        """Count all that wait, here or in the chain. The state is that of the newest batch."""
+        self.discard_removals()
+        peers = PeerSet.from_indices(self._history.keyring.accepted_removals)
+        for batch in self._batches:
+            peers |= batch.peers
+        if peers == NO_PEERS:
+            return None
+        reason = "a decision has recorded them, and the other peers first copy their data"
+        if not self._batches:
+            return PendingRemovals(len(peers), "accepted", reason)
+        batch, reply = self._batches[-1], self._batches[-1].reply
+        if batch.is_recorded and reply is not None and reply.verdict == "blocked":
+            return PendingRemovals(len(peers), "blocked", reply.reason)
+        if batch.is_recorded:
+            return PendingRemovals(len(peers), "accepted", reason)
+        if reply is None:
+            return PendingRemovals(len(peers), "submitted", "the proposer has not answered yet")
+        if reply.verdict == "refused":
+            return PendingRemovals(len(peers), "refused", reply.reason)
+        return PendingRemovals(len(peers), "submitted", "no decision has recorded the batch yet")
+
+    def _update_batch(self, batch: _Batch) -> None:
+        registry, keyring = self._history.epoch.registry, self._history.keyring
+        accepted = keyring.accepted_removals
+        is_void = batch.operator_public_key != keyring.operator_public_key
+        batch.removals = [
+            removal
+            for removal in batch.removals
+            if not (removal.index in registry.removed or registry.names_other_key(removal))
+            and (not is_void or accepted.get(removal.index) == removal)
+        ]
+        batch.peers, batch.checked_height = collect_indices(batch.removals), self._history.height
+        was_recorded, batch.is_recorded = (
+            batch.is_recorded,
+            all(
+                removal.index in accepted
+                and accepted[removal.index].is_loss_confirmed >= removal.is_loss_confirmed
+                for removal in batch.removals
+            ),
+        )
+        if batch.is_recorded != was_recorded:
+            batch.reply = None

@@ -1,0 +1,236 @@
+"""Which removals a decision accepts, and which it applies.
+
+A batch is accepted or refused as a whole. The decision that accepts it applies some of its
+removals, and records the others in `accepted_removals`. From then on they depend on no request.
+A peer leaves the registry once the remaining servers have confirmed that they need none of its
+data, or once it is silent and the operator has confirmed the loss. No timeout replaces either.
+"""
+
+from collections.abc import Iterable, Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
+from tallynet.formatting import format_count, format_peers
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.genesis import Member, Removal, Settings
+from tallynet.protocol.messages.membership import Verdict
+from tallynet.protocol.placement.placement import count_required_fragments
+from tallynet.protocol.records.handover import HandoverEvidence, format_ranges
+from tallynet.protocol.records.registry import compute_share
+
+CONFIRMATION_COMMAND = "`tallynet membership revoke --confirm-loss`"
+
+
+class FleetState(NamedTuple):
+    """What the proposer knows of the registered peers. Its last poll has all but `reachable`."""
+
+    reachable: PeerSet
+    responders: Responders
+    evidence: HandoverEvidence
+    is_final: bool = False  # whether the decision ends the round
+
+
+class RemovalPlan(NamedTuple):
+    applied: tuple[Removal, ...] = ()
+    accepted: tuple[Removal, ...] = ()  # by this decision, and not applied
+    leaving: PeerSet = NO_PEERS
+    refusals: Mapping[PeerSet, str] = {}  # by batch
+    # Why the accepted removals of this and earlier decisions wait.
+    verdict: tuple[Verdict, str] = ("accepted", "")
+    needs_layout: bool = False  # whether shares must move away from servers that have failed
+
+
+def collect_indices(changes: Iterable[Removal | Member]) -> PeerSet:
+    return PeerSet.from_indices(change.index for change in changes)
+
+
+def merge_removals(removals: Iterable[Removal]) -> dict[int, Removal]:
+    """Return one for each peer: the first with a confirmed loss, or else the first."""
+    merged: dict[int, Removal] = {}
+    for removal in removals:
+        if removal.is_loss_confirmed > merged.setdefault(removal.index, removal).is_loss_confirmed:
+            merged[removal.index] = removal
+    return merged
+
+
+class RemovalPolicy:
+    """It is valid for the height at which it is created."""
+
+    def __init__(self, settings: Settings, history: History) -> None:
+        self._settings = settings
+        self._history = history
+        self._epoch = history.epoch
+        self._registry = history.epoch.registry
+        self._accepted = history.keyring.accepted_removals
+
+    def plan_removals(
+        self,
+        batches: Iterable[PeerSet],
+        requested: Mapping[int, Removal],
+        joins: tuple[Member, ...],
+        fleet: FleetState,
+    ) -> RemovalPlan:
+        """`requested` has the removals of `batches` by index. An earlier batch has priority."""
+        if not (requested or self._accepted):
+            return RemovalPlan()
+        joined = collect_indices(member for member in joins if not member.is_intermittent)
+        removals = merge_removals([*self._accepted.values(), *requested.values()])
+        confirmed = collect_indices(item for item in removals.values() if item.is_loss_confirmed)
+        pending, refusals = PeerSet.from_indices(self._accepted), {}
+        registered_requests = PeerSet.from_indices(requested) & self._registry.indices
+        for batch in batches:
+            if not (peers := (batch & registered_requests) - pending):
+                continue
+            if refusal := self._find_refusal(pending | peers, confirmed, joined, fleet):
+                refusals[batch] = refusal
+            else:
+                pending |= peers
+        applied = self._select_applicable(pending, confirmed, joined, fleet)
+        pending -= applied
+        # These cost nothing, and would otherwise keep their devices from an answer.
+        applied |= PeerSet.from_indices(requested) - self._registry.indices
+        # While no other server is reachable, the leaving ones must hold the new votes.
+        has_successor = (self._servers & fleet.reachable) - applied - pending
+        return RemovalPlan(
+            tuple(removals[index] for index in applied),
+            tuple(removals[i] for i in pending if removals[i] != self._accepted.get(i)),
+            pending & self._servers if has_successor else NO_PEERS,
+            refusals,
+            self._explain_delay(pending, confirmed, joined, fleet),
+            bool(pending and has_successor) and not self._has_enough_keepers(fleet.reachable),
+        )
+
+    @cached_property
+    def _servers(self) -> PeerSet:
+        return self._registry.indices & PeerSet.from_mask(self._registry.members.is_dialable)
+
+    @cached_property
+    def _keepers(self) -> PeerSet:
+        """The servers among which this height's layout divides the shares of leaving peers."""
+        return (self._servers & self._epoch.layout.reachable) - self._epoch.layout.leaving
+
+    def _has_enough_keepers(self, peers: PeerSet) -> bool:
+        """As many may be missing as holders when a vote is admitted: none of 11, or 8 of 96."""
+        return len(peers & self._keepers) >= max(1, count_required_fragments(len(self._keepers)))
+
+    def _select_applicable(
+        self, pending: PeerSet, confirmed: PeerSet, joined: PeerSet, fleet: FleetState
+    ) -> PeerSet:
+        answering = fleet.reachable | fleet.responders.members
+        # The operator's confirmation does not spare a running server its handover.
+        peers = (pending & confirmed) - (self._servers & answering)
+        peers |= self._select_dispensable(pending, fleet)
+        polled = fleet._replace(reachable=fleet.reachable & fleet.responders.members)
+        for subset in (peers, peers - answering, peers & confirmed):
+            if not self._find_refusal(subset, confirmed, joined, polled):
+                return subset
+        return NO_PEERS
+
+    def _select_dispensable(self, pending: PeerSet, fleet: FleetState) -> PeerSet:
+        """Return those of `pending` whose data the poll shows to be on other servers."""
+        evidence, responders = fleet.evidence, fleet.responders.members
+        handed_over = NO_PEERS
+        if self._has_enough_keepers(responders - evidence.taking_over):
+            handed_over = pending - self._servers
+            if fleet.is_final or not evidence.carrying_votes:
+                handed_over |= self._select_non_holders(pending, responders)
+        if (self._keepers & responders) - evidence.lacking_labels:
+            return handed_over | (pending - self._servers)
+        # No server has all labels, and any peer can have the last copy of the others.
+        return handed_over & evidence.lacking_labels
+
+    def _select_non_holders(self, pending: PeerSet, responders: PeerSet) -> PeerSet:
+        """Return the leaving servers that can have no vote of the open attempt."""
+        layout = self._epoch.layout
+        return PeerSet.from_indices(
+            peer
+            for peer in pending & layout.leaving
+            if peer not in responders
+            or (cell := layout.get_cell(peer)) is None
+            or peer not in cell.rule.members
+        )
+
+    def _find_refusal(
+        self, peers: PeerSet, confirmed: PeerSet, joined: PeerSet, fleet: FleetState
+    ) -> str:
+        """Return why the network cannot do without `peers` now, or "" if it can."""
+        if not peers:
+            return ""
+        acceptors = (self._registry.acceptors - peers) | joined
+        remaining = fleet.reachable & acceptors
+        quorum = compute_share(len(acceptors), self._settings.quorum_percent)
+        if len(remaining) < quorum:
+            count = format_count(len(remaining), "reachable peer")
+            return f"{count} would remain, and the quorum would be {quorum:,}"
+        if 2 * len(fleet.responders.wiped & acceptors) > len(acceptors):
+            return "over half of the remaining peers have lost their disks"
+        if not remaining & self._servers:
+            return "no reachable peer that accepts connections would remain"
+        silent = peers - confirmed - fleet.reachable
+        return self._find_minority_refusal(peers, silent, len(remaining))
+
+    def _find_minority_refusal(self, peers: PeerSet, silent: PeerSet, reachable_count: int) -> str:
+        """Refuse if the peers that remain could be a cut-off minority, and yet be a quorum.
+
+        A sleeping peer cannot be told from one on the other side of a partition.
+        """
+        if not silent:
+            return ""
+        has_intermittent_peers, earlier_count = self._recent_removals
+        remaining_count = len(self._registry.indices - peers)
+        quorum = compute_share(remaining_count, self._settings.quorum_percent)
+        total_count = remaining_count + len(silent) + earlier_count
+        if not has_intermittent_peers or 2 * max(quorum, reachable_count) > total_count:
+            return ""
+        return (
+            f"without {format_count(len(silent) + earlier_count, 'peer')} that may only be cut "
+            f"off, the votes of {quorum:,} of {total_count:,} peers would make a round final. If "
+            f"they are gone for good, sign their removal with {CONFIRMATION_COMMAND}"
+        )
+
+    @cached_property
+    def _recent_removals(self) -> tuple[bool, int]:
+        """Whether the fleet had intermittent peers, and how many silent ones it has removed.
+
+        Both count from the start of the last final round. Its votes prove that the deciding peers
+        were connected to a majority at that time or later.
+        """
+        history, registry = self._history, self._registry
+        first_height = history.list_heights(history.last_final_round).start
+        silent = NO_PEERS
+        for decision in map(history.get_decision, range(first_height, self._epoch.height)):
+            unconfirmed = (item for item in decision.removals if not item.is_loss_confirmed)
+            silent |= collect_indices(unconfirmed) - decision.reachable
+        earlier = history.build_epoch(first_height).registry if silent else registry
+        has_intermittent_peers = any(item.indices != item.acceptors for item in (earlier, registry))
+        return has_intermittent_peers, len(silent & earlier.indices)
+
+    def _explain_delay(
+        self, pending: PeerSet, confirmed: PeerSet, joined: PeerSet, fleet: FleetState
+    ) -> tuple[Verdict, str]:
+        if refusal := self._find_refusal(pending, confirmed, joined, fleet):
+            return "blocked", refusal
+        silent = (pending - fleet.reachable) | (self._servers - fleet.reachable)
+        is_polled = pending & self._servers <= self._epoch.layout.leaving
+        if silent and is_polled and (losses := self._list_losses(pending, fleet)):
+            return "blocked", (
+                f"without {format_peers(silent)}, the network would lose {' and '.join(losses)}. "
+                "Start or reconnect each of those peers. If one is gone for good, sign its removal "
+                f"with {CONFIRMATION_COMMAND}"
+            )
+        return "accepted", "the other peers first copy labels and fragments"
+
+    def _list_losses(self, pending: PeerSet, fleet: FleetState) -> list[str]:
+        evidence, losses = fleet.evidence, []
+        keepers = self._keepers & fleet.responders.members
+        if evidence.blocked_labels:
+            losses.append(f"the labels of {format_ranges(evidence.blocked_labels)}")
+        elif (
+            keepers <= evidence.lacking_labels - evidence.taking_over and pending - fleet.reachable
+        ):
+            losses.append("any copy of the labels that no server has")
+        if evidence.blocked_tallies:
+            losses.append(f"the tallies of {format_ranges(evidence.blocked_tallies)}")
+        return losses

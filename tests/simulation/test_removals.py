@@ -1,0 +1,298 @@
+"""A peer leaves only on evidence or the operator's confirmation, and the chain has its removal."""
+
+import pytest
+
+from tallynet.protocol.genesis import Removal
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.history import LabelsReply
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.runtime.keys import generate_operator_key
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    join_peers,
+    list_running_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+OLD_SERVER, NEW_SERVERS = 0, [1, 2, 3]
+OLD_ROUND_COUNT = 6
+
+
+def submit_removals(simulation, submitter, peers, is_loss_confirmed=False):
+    removals = [Removal(peer, is_loss_confirmed=is_loss_confirmed) for peer in peers]
+    process = simulation.nodes[submitter].process
+    signed = list(map(simulation.sign_change, removals))
+    process.call_peer(process.peer.requests.submit_removals, signed)
+    process.request_flush()
+
+
+def wait_for_removal(simulation, peers):
+    def is_removed():
+        return not set(peers).intersection(simulation.registered)
+
+    simulation.wait_until(is_removed, TIMEOUT_SECONDS, f"the removal of {peers}")
+
+
+def wait_for_state(simulation, submitter, state):
+    def has_state():
+        return get_status(simulation, submitter).pending_removals.state == state
+
+    simulation.wait_until(has_state, TIMEOUT_SECONDS, f"the state {state}")
+    return get_status(simulation, submitter).pending_removals.reason
+
+
+def grow_single_server(lost_type, **settings):
+    """Return a network whose new servers have copied no `lost_type` from the first one."""
+    simulation = start_network(1, FIXED_RATES, **settings)
+    for _ in range(OLD_ROUND_COUNT):
+        run_round(simulation, [OLD_SERVER])
+    simulation.network.lost_types = {lost_type}
+    join_peers(simulation, len(NEW_SERVERS))
+    run_round(simulation, range(4))  # the new servers count in full
+    return simulation
+
+
+def finish_handover(simulation, retained_rounds=range(1, OLD_ROUND_COUNT + 1)):
+    """End all faults, discard the old server after its removal, and read every old round."""
+    assert OLD_SERVER in simulation.registered
+    simulation.network.lost_types = set()
+    simulation.start_peers(simulation.registered)
+    wait_for_removal(simulation, [OLD_SERVER])
+    simulation.stop_peers([OLD_SERVER])
+    simulation.wait_for_catch_up(NEW_SERVERS, TIMEOUT_SECONDS)
+    for round_number in range(1, OLD_ROUND_COUNT + 1):
+        simulation.clients[1].read_round(round_number)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    for round_number in retained_rounds:
+        read_tally(simulation, 1, round_number)
+
+
+def test_leaving_server_that_is_paused_during_rounds_keeps_its_labels():
+    simulation = grow_single_server(LabelsReply, retained_round_count=1)
+    submit_removals(simulation, 1, [OLD_SERVER])
+    for _ in range(3):
+        run_round(simulation, range(4))
+    simulation.nodes[OLD_SERVER].process.pause()
+    for _ in range(3):
+        run_round(simulation, NEW_SERVERS)
+    simulation.nodes[OLD_SERVER].process.resume()
+
+    finish_handover(simulation, retained_rounds=[])
+
+
+@pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
+def test_server_that_is_down_at_the_first_decision_still_hands_over(lost_type):
+    simulation = grow_single_server(lost_type)
+    submit_removals(simulation, 1, [OLD_SERVER])
+    simulation.stop_peers([OLD_SERVER])
+    simulation.scheduler.advance_time(60)
+
+    finish_handover(simulation)
+
+
+def test_share_of_a_new_server_that_is_down_is_not_left_behind():
+    simulation = grow_single_server(FragmentsReply)
+    submit_removals(simulation, 1, [OLD_SERVER])
+    wait_for_state(simulation, 1, "accepted")
+    simulation.stop_peers([3])
+    simulation.network.lost_types = set()
+    wait_for_removal(simulation, [OLD_SERVER])
+    simulation.stop_peers([OLD_SERVER])
+
+    for round_number in range(1, OLD_ROUND_COUNT + 1):
+        read_tally(simulation, 1, round_number)
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart", "rotation"])
+def test_accepted_removal_needs_neither_its_submitter_nor_its_key(fault):
+    simulation = grow_single_server(FragmentsReply)
+    submit_removals(simulation, 1, [OLD_SERVER])
+    run_round(simulation, range(4))
+    run_round(simulation, range(4))
+    process = simulation.nodes[1].process
+    if fault == "pause":
+        process.pause()
+        run_round(simulation, [0, 2, 3])
+        run_round(simulation, [0, 2, 3])
+        assert list(simulation.chain.epoch.layout.leaving) == [OLD_SERVER]
+        process.resume()
+    elif fault == "restart":
+        simulation.stop_peers([1])
+        start_peers(simulation, [1])
+    else:
+        order = simulation.sign_change(KeyOrder(1, "rotate", generate_operator_key().public_key))
+        process.call_peer(process.peer.requests.submit_key_orders, [order])
+        simulation.wait_until(lambda: process.peer.keyring.sequence, TIMEOUT_SECONDS, "the order")
+
+    finish_handover(simulation)
+    simulation.wipe_peer(3)  # it verifies the signatures of the whole chain
+    start_peers(simulation, [3])
+
+
+@pytest.mark.xfail(strict=True, reason="ret-5: repair gives a handover up after 10 minutes")
+@pytest.mark.parametrize(
+    ("lost_type", "loss"),
+    [(FragmentsReply, "the tallies of round"), (LabelsReply, "the labels of")],
+)
+def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost_type, loss):
+    simulation = grow_single_server(lost_type)
+    simulation.stop_peers([OLD_SERVER])
+    simulation.network.lost_types = set()
+    submit_removals(simulation, 1, [OLD_SERVER])
+    simulation.scheduler.advance_time(3 * FIXED_RATES.repair_delay_seconds)
+    assert OLD_SERVER in simulation.registered
+    reason = wait_for_state(simulation, 1, "blocked")
+    assert "without peer 0" in reason
+    assert loss in reason
+
+    submit_removals(simulation, 2, [OLD_SERVER], is_loss_confirmed=True)
+    wait_for_removal(simulation, [OLD_SERVER])
+
+
+def test_confirmation_does_not_spare_a_running_server_its_handover():
+    simulation = grow_single_server(FragmentsReply)
+    submit_removals(simulation, 1, [OLD_SERVER], is_loss_confirmed=True)
+    simulation.scheduler.advance_time(60)
+
+    finish_handover(simulation)
+
+
+def test_dead_servers_on_which_nothing_depends_need_no_confirmation():
+    simulation = start_network(10, FIXED_RATES)
+    for _ in range(3):
+        run_round(simulation, range(10))
+    simulation.stop_peers(range(3))
+    submit_removals(simulation, 9, range(3))
+
+    simulation.wait_until(lambda: len(simulation.registered) == 7, 45, "the removal")
+    for round_number in range(1, 4):
+        read_tally(simulation, 9, round_number)
+
+
+def test_phone_that_may_have_the_last_labels_is_not_removed_while_it_is_away():
+    members = [build_member(index, accepts_inbound=index == 0) for index in range(6)]
+    simulation = start_network(members, FIXED_RATES)
+    for _ in range(3):
+        run_round(simulation, range(6))
+    simulation.network.lost_types = {LabelsReply}
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    run_round(simulation, range(6))
+    simulation.stop_peers([5])
+    submit_removals(simulation, 0, [5])
+    simulation.scheduler.advance_time(60)
+    assert 5 in simulation.registered
+
+    simulation.network.lost_types = set()
+    wait_for_removal(simulation, [5])
+
+
+def test_refused_batch_cancels_no_other():
+    simulation = start_network(8, FIXED_RATES)
+    run_round(simulation, range(8))
+    admit_votes(simulation, [0])  # no decision follows at once
+    simulation.stop_peers([5, 6, 7])
+    submit_removals(simulation, 0, [7])
+    submit_removals(simulation, 0, [1, 2, 3, 4])
+    wait_for_state(simulation, 0, "refused")
+    submit_removals(simulation, 0, [6])
+    run_round(simulation, range(5))
+
+    wait_for_removal(simulation, [6, 7])
+    assert list(simulation.registered) == [0, 1, 2, 3, 4, 5]
+
+
+def test_batch_that_includes_its_submitter_is_applied_whole():
+    members = [build_member(index, accepts_inbound=index < 6) for index in range(7)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(7))
+    submit_removals(simulation, 6, [5, 6])
+    wait_for_removal(simulation, [6])
+    simulation.stop_peers([6])
+
+    wait_for_removal(simulation, [5])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_remaining_peers_continue_after_a_power_loss_at_the_first_report_of_a_removal(seed):
+    simulation = start_network(7, FIXED_RATES, seed)
+    run_round(simulation, range(7))
+    submit_removals(simulation, 0, range(3, 7))
+    informed = []
+
+    def record_disks(decision):
+        if decision.removals:
+            informed.extend(node.storage.copy_contents() for node in simulation.nodes.values())
+
+    simulation.chain.on_decision.append(record_disks)
+    wait_for_removal(simulation, range(3, 7))
+    simulation.stop_peers(range(7))
+    for peer in range(3):  # the disks as they were when the first peer applied the decision
+        simulation.nodes[peer].storage = informed[peer]
+
+    start_peers(simulation, range(3))
+    assert get_status(simulation, 0).registered_count == 3
+
+
+def test_no_peer_applies_a_removal_that_only_the_removed_peers_have_accepted():
+    simulation = start_network(12, FIXED_RATES)
+    run_round(simulation, range(12))
+    submit_removals(simulation, 11, range(9))
+    wait_for_state(simulation, 11, "accepted")
+    height = simulation.chain.epoch.height
+
+    def lose_proposals(_, destination, frame):
+        if destination >= 9:
+            frame[:] = [
+                m for m in frame if not (type(m) is RelayRequest and hasattr(m.request, "entries"))
+            ]
+
+    simulation.hooks.on_send.insert(0, lose_proposals)
+    simulation.scheduler.advance_time(60)
+    assert len(simulation.registered) == 12
+
+    simulation.hooks.on_send.remove(lose_proposals)
+    wait_for_removal(simulation, range(9))
+    disks = [simulation.nodes[peer].storage for peer in range(9, 12)]
+    assert sum(disk.read_row(Key(Table.CHOSEN, height)) is not None for disk in disks) >= 2
+
+
+def cut_off_three_servers():
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(15)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(15))
+    simulation.cut_off_peers(range(3))
+    return simulation
+
+
+@pytest.mark.parametrize("batch_size", [1, 3, 10])
+def test_minority_does_not_become_a_quorum_by_removals(batch_size):
+    simulation = cut_off_three_servers()
+    for start in range(5, 15, batch_size):
+        submit_removals(simulation, 0, range(start, min(start + batch_size, 15)))
+        simulation.scheduler.advance_time(30)
+    assert "--confirm-loss" in wait_for_state(simulation, 0, "refused")
+    submit_votes(simulation, range(3))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    assert 2 * get_status(simulation, 0).progress.quorum > 15
+    assert simulation.last_final_round == 1
+
+
+def test_phones_that_are_gone_are_removed_with_a_confirmation():
+    simulation = cut_off_three_servers()
+    simulation.stop_peers(range(3, 15))
+    submit_removals(simulation, 0, range(5, 15), is_loss_confirmed=True)
+    wait_for_removal(simulation, range(5, 15))
+
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
