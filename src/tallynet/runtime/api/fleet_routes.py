@@ -68,7 +68,10 @@ class FleetRoutes:
 
     async def get_attendance(self, request: Request) -> Response:
         deadline = time.monotonic() + parse_timeout(request, DEFAULT_ATTENDANCE_TIMEOUT_SECONDS)
-        while (reply := self._requests.fetch_attendance(time.monotonic())) is None:
+        while (
+            not self._driver.is_ready  # its open round may be final already
+            or (reply := self._requests.fetch_attendance(time.monotonic())) is None
+        ):
             self._driver.schedule_flush()
             if (remaining := deadline - time.monotonic()) <= 0:
                 explanation = explain_status(self._driver.get_status())
