@@ -225,14 +225,15 @@ def test_removal_of_most_holders_takes_effect_while_rounds_continue():
     assert list_abort_reasons(simulation) == []
 
 
-def test_removal_waits_for_the_handover_but_not_for_a_lost_tally():
+def test_removal_waits_for_the_handover_without_a_timeout():
     simulation = start_network(4, FIXED_RATES)
     run_round(simulation, range(4))
     simulation.network.lost_types.add(FragmentsReply)
     simulation.request_removal(simulation.nodes[3].process, [0])
-    simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds)
+    simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS)
     assert list(simulation.chain.epoch.layout.leaving) == [0]
 
+    simulation.network.lost_types.clear()
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 
@@ -288,12 +289,14 @@ def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost
     read_tally(simulation, 5, 4)
 
 
-def test_server_that_fails_for_good_while_it_is_leaving_is_removed_after_the_timeout():
+def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_it_has():
     simulation, _ = start_handover(FragmentsReply)
     simulation.stop_peers([0])
 
-    timeout = FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS
-    simulation.wait_until(lambda: 0 not in simulation.registered, timeout, "the removal")
+    repair = simulation.nodes[5].process.peer._repair
+    simulation.wait_until(lambda: repair.blocked_rounds == ([], [1, 2, 3, 4]), 30, "the searches")
+    simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS)
+    assert 0 in simulation.registered
 
 
 @pytest.mark.parametrize(("removed_count", "is_delayed"), [(2, False), (3, True)])

@@ -94,7 +94,7 @@ class Peer:
         self._retained_label_count = retained_label_count  # None: all rounds
         self._disk = disk = Disk(reader)
         self._write_time = math.inf  # when the outstanding write began
-        self._history = history = History(genesis, disk)
+        self._history = history = History(genesis, disk, timing.repair_delay_seconds)
 
         def get_height() -> int:
             return history.height
@@ -230,8 +230,7 @@ class Peer:
         if self._attempt is not None:
             self._attempt.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
-            heartbeats = self._heartbeats
-            self._repair.check_timeouts(not (heartbeats.lacks_quorum or heartbeats.is_isolated))
+            self._repair.check_timeouts()
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
     def has_effects(self, deadline: float) -> bool:

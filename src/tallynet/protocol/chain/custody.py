@@ -1,14 +1,23 @@
 """Which peers work on the votes of one height. Requesters and receivers both follow this."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import islice
 
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import mix_integers
-from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT
+from tallynet.protocol.placement.repairers import (
+    REPAIRER_CHOICE_COUNT,
+    RepairView,
+    assign_stored_fragments,
+    build_repair_view,
+)
 from tallynet.protocol.placement.task_graph import Task, TaskKind
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
+
+
+def get_repair_view(history: History) -> RepairView:
+    return build_repair_view(history.epoch.layout, history.recently_reachable)
 
 
 class Custody:
@@ -41,14 +50,27 @@ class Custody:
         is_open = self._epoch.round_number == current.round_number
         return is_open and new_cell is not None and peer in new_cell.rule.members
 
-    def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
-        """Yield the peers that may repair a fragment of `cell`, from that of `first_index` on.
+    def get_stored_fragments(self, cell: Cell) -> Mapping[int, int]:
+        """Return the peer that must store each fragment index of `cell`, whose round is final."""
+        history, epoch = self._history, self._epoch
+        reachable = history.get_decision(epoch.height).reachable
+        return assign_stored_fragments(
+            get_repair_view(history), epoch.height, cell, len(epoch.layout.cells), reachable
+        )
 
-        There are none while the last decision lists enough of the holders as present.
+    def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
+        """Yield the repairers of `cell`, starting with that of the fragment `first_index`.
+
+        While many holders are unreachable, some more peers follow for each of them.
         """
+        if not self.is_final:
+            return
+        stored = self.get_stored_fragments(cell)
+        indices = sorted(stored, key=lambda index: (index < first_index, index))
+        yield from (stored[index] for index in indices if stored[index] not in cell.rule.members)
         layout, count = self._history.epoch.layout, len(cell.holders)
         present = cell.rule.members & (layout.reachable - layout.leaving)
-        if not self.is_final or len(present) >= cell.required_fragment_count:
+        if len(present) >= cell.required_fragment_count:
             return
         for index in (*range(first_index, count), *range(first_index)):
             if cell.holders[index] not in present:

@@ -5,8 +5,10 @@ from array import array
 from dataclasses import dataclass
 from functools import lru_cache, reduce
 
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.reachability import RecentReachability
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.placement.layout import Layout, build_layout
@@ -53,7 +55,10 @@ class Epoch:
 class History:
     """Reads old decisions from the disk. Only an abort or a rebalance adds an integer in memory."""
 
-    def __init__(self, genesis: Genesis, disk: Disk) -> None:
+    def __init__(
+        self, genesis: Genesis, disk: Disk, absence_seconds: float = Timing.repair_delay_seconds
+    ) -> None:
+        """`absence_seconds` is the window of `recently_reachable`."""
         self.height = BOOTSTRAP_HEIGHT
         self.last_final_round = 0
         self.keyring = Keyring.from_genesis(genesis)  # of the current height
@@ -63,6 +68,7 @@ class History:
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._removal_heights: dict[int, int] = {}  # by removed peer
+        self._reachability = RecentReachability(absence_seconds)
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
         self.get_decision = lru_cache(maxsize=CACHED_DECISION_COUNT)(self._load_decision)
@@ -74,6 +80,10 @@ class History:
     @property
     def first_retained_round(self) -> int:
         return max(1, self.last_final_round - self._genesis.settings.retained_round_count + 1)
+
+    @property
+    def recently_reachable(self) -> PeerSet:
+        return self._reachability.peers
 
     def get_last_height(self, round_number: int) -> int:
         """Return the height of the round's last attempt so far. The bootstrap is round 0."""
@@ -168,6 +178,7 @@ class History:
             self._membership_heights.append(decision.height)
         for removal in decision.removals:
             self._removal_heights[removal.index] = decision.height
+        self._reachability.add_decision(decision)
         self.keyring = self.keyring.apply_decision(decision)
         self.height += 1
         if decision.is_rebalance:

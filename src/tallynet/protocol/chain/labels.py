@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from functools import lru_cache
 from itertools import takewhile
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -17,6 +18,7 @@ from tallynet.protocol.messages.history import (
     LabelsReply,
     LabelsRequest,
 )
+from tallynet.protocol.placement.repairers import iterate_earlier_servers
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.tally.codec import VectorCodec
@@ -51,6 +53,16 @@ class LabelStore:
         # Return the codec of a round whose previous round has its labels here.
         self.get_codec = lru_cache(maxsize=2)(self._build_codec)
 
+    @property
+    def corrupt_rounds(self) -> frozenset[int]:
+        """The rounds whose rows were found to contradict their decisions."""
+        return frozenset(self._corrupt_rounds)
+
+    def get_silent_sources(self, round_number: int) -> PeerSet | None:
+        """Return who did not answer the search for these labels, if it has failed."""
+        fetch = self._fetches.get(round_number)
+        return None if fetch is None else fetch.silent_sources
+
     def has_labels(self, round_number: int) -> bool:
         return self._find_missing_row(round_number) is None
 
@@ -77,9 +89,10 @@ class LabelStore:
         """
         labels = self.read_labels(round_number)
         if (missing_round := self._find_missing_row(round_number)) is not None:
-            self._fetches.demand_value(
-                missing_round, lambda: self._create_fetch(missing_round, page_bytes)
-            )
+            self._demand_labels(missing_round, page_bytes)
+            # Another peer may have this round without the base that its row here needs.
+            if missing_round < round_number and self.get_silent_sources(missing_round) is not None:
+                self._demand_labels(round_number, page_bytes)
         return labels
 
     def serve_labels(self, round_number: int) -> Labels | None:
@@ -182,6 +195,11 @@ class LabelStore:
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
 
+    def _demand_labels(self, round_number: int, page_bytes: int) -> None:
+        self._fetches.demand_value(
+            round_number, lambda: self._create_fetch(round_number, page_bytes)
+        )
+
     def _create_fetch(self, round_number: int, page_bytes: int) -> Fetch:
         return Fetch(
             self._environment,
@@ -238,6 +256,8 @@ class LabelStore:
         """Yield peers that accept connections, then outbound-only ones that are connected."""
         epoch, now = self._history.epoch, self._clock.now
         yield from epoch.layout.iterate_sources(self._index, now)
+        if self._environment.identity.certificate.is_dialable:  # it must prove a loss
+            yield from iterate_earlier_servers(epoch.layout)
         start_time = now - self._environment.identity.timing.demand_lease_seconds
         is_dialable = epoch.layout.placement.is_dialable
         for peer in epoch.registry.indices:

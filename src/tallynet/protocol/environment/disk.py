@@ -56,6 +56,14 @@ class Disk:
             rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
         return rows
 
+    def list_unsynced_numbers(self, table: Table) -> list[int]:
+        """Return the `Key.number` of each row of `table` that is written and not yet fsynced."""
+        batches = filter(None, (self._outstanding, self._next))
+        return [key.number for batch in batches for key in batch.rows if key.table is table]
+
+    def is_synced(self, table: Table, number: int) -> bool:
+        return number not in self.list_unsynced_numbers(table)
+
     def write_row(self, key: Key, value: bytes) -> None:
         """Add the row to the next batch, which is written once something requests a sync."""
         self._next.rows[key] = value

@@ -72,7 +72,7 @@ class Timing:
     measurement_interval_seconds: float = 3_600.0
     # How long a holder must be absent before its fragments of retained rounds are recreated.
     repair_delay_seconds: float = 600.0
-    # After the absent peers have changed, repair reviews one retained round at this interval.
+    # Repair repeats one of its failed searches at this interval.
     repair_interval_seconds: float = 2.0
 
     def __post_init__(self) -> None:

@@ -1,45 +1,134 @@
-"""Which peers store the fragments of a final round whose holders are gone."""
+"""Which peers store the fragments of a final round today: a pure function of the chain.
+
+A holder keeps its fragment while it is present. *Repairers* take the fragments of the others, and
+further parity, until the round survives the tolerated loss of today's peers.
+"""
 
 from collections import Counter
-from collections.abc import Iterator
-from itertools import islice
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from functools import lru_cache
+from itertools import chain, islice
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.placement.layout import FALLBACK_CANDIDATE_COUNT, Cell, Layout
+from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.placement.placement import TOLERATED_LOSS_PERCENT
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
-# Repair puts a fragment on one of this many peers. It is looked for on twice as many, because peers
-# that have joined or returned since then may come first.
+# So many peers of each absent holder's ring may do its work in a read, before any repair.
 REPAIRER_CHOICE_COUNT = 3
-REPAIRER_SEARCH_DEPTH = 2 * REPAIRER_CHOICE_COUNT
+# Up to this many servers, any of them can be a fragment's repairer, and a search asks all.
+SMALL_RING_SIZE = 4 * MAXIMUM_FRAGMENT_COUNT
+# On a larger ring, one of this many peers almost always has no other fragment of the cell.
+LARGE_RING_DEPTH = 8
+# Where servers are scarce, the tolerated loss is at most this share of them.
+MAX_SERVER_LOSS_PERCENT = 75
 
 
-def assign_repairers(current: Layout, height: int, cell: Cell, absent: PeerSet) -> dict[int, int]:
-    """Return the repairer by fragment index, for the `absent` holders of `cell` of `height`.
+@dataclass(frozen=True)
+class RepairView:
+    """What the assignment depends on at the current height. Equal views assign alike."""
 
-    Each is the candidate of the `current` layout that has the fewest fragments of the cell.
+    layout: Layout = field(compare=False)
+    available: PeerSet  # the servers that the last decision lists as reachable and not leaving
+    present: PeerSet  # those, and the servers that have been unreachable only briefly
+    ring: PeerSet  # the available servers that can be repairers
+    always_on_count: int
+    cell_count: int  # as if all of `present` were reachable
+    slice_count: int
+
+    @property
+    def ring_depth(self) -> int:
+        """The number of candidates for each fragment."""
+        return len(self.ring) if len(self.ring) <= SMALL_RING_SIZE else LARGE_RING_DEPTH
+
+    def compute_loss_count(self, old_cell_count: int) -> int:
+        """Return how many of the peers that store an old cell the tolerated loss can take.
+
+        The loss may fall entirely on the peers of that time, which `old_cell_count` cells share.
+        """
+        cell_count = min(old_cell_count, self.cell_count)
+        server_count = len(self.ring) // cell_count
+        loss_count = min(
+            self.always_on_count * TOLERATED_LOSS_PERCENT // 100 // cell_count,
+            server_count * MAX_SERVER_LOSS_PERCENT // 100,
+            server_count - self.slice_count,  # what a new round survives
+        )
+        return min(max(1, loss_count), len(self.ring) - 1)
+
+
+@lru_cache(maxsize=2)
+def build_repair_view(layout: Layout, recently_reachable: PeerSet) -> RepairView:
+    placement = layout.placement
+    servers = PeerSet.from_mask(placement.is_dialable) - layout.leaving
+    available, present = servers & layout.reachable, servers & recently_reachable
+    return RepairView(
+        layout,
+        available,
+        present,
+        layout.repairers,
+        len(placement.registry.acceptors - layout.leaving),
+        max(1, round(placement.cell_count * len(present) / max(1, len(available)))),
+        placement.slice_count,
+    )
+
+
+@lru_cache(maxsize=4)
+def assign_stored_fragments(
+    view: RepairView, height: int, cell: Cell, cell_count: int, reachable: PeerSet
+) -> Mapping[int, int]:
+    """Return the peer for each fragment index that is stored of `cell`, one of `cell_count`.
+
+    `reachable` is from the decision of `height`. A holder that it omits may have no fragment, and
+    fetches its own only if the others are too few: each can cost the rebuild of a whole vote.
     """
-    # As many fragments may be missing as when a vote is admitted.
-    if len(cell.rule.members - absent) >= cell.required_fragment_count:
-        return {}
-    fragment_counts, repairers = Counter(cell.holders), {}
-    for fragment_index, holder in enumerate(cell.holders):
-        if holder in absent:
-            ring = current.iterate_repairers(height, cell.index, fragment_index)
-            repairers[fragment_index] = min(
-                islice(ring, REPAIRER_CHOICE_COUNT), key=fragment_counts.__getitem__
-            )
-            fragment_counts[repairers[fragment_index]] += 1
-    return repairers
+    loss_count, slice_count = view.compute_loss_count(cell_count), cell.slice_count
+    informed = view.present & reachable
+    for holders in (informed, informed | view.available):
+        peers = {index: peer for index, peer in enumerate(cell.holders) if peer in holders}
+        # As many fragments may be missing as when a vote is admitted.
+        if len(peers) >= max(cell.required_fragment_count, slice_count + loss_count):
+            return peers
+    loads = Counter(peers.values())
+    for index in range(MAXIMUM_FRAGMENT_COUNT):
+        if index in peers:
+            continue
+        is_complete = index >= len(cell.holders)
+        if is_complete and sum(sorted(loads.values(), reverse=True)[loss_count:]) >= slice_count:
+            break
+        candidates = view.layout.iterate_repairers(height, cell.index, index)
+        peers[index] = _select_least_loaded(islice(candidates, view.ring_depth), loads)
+        loads[peers[index]] += 1
+    return peers
 
 
 def iterate_past_repairers(current: Layout, height: int, cell: Cell) -> Iterator[int]:
     """Yield the peers that can have fragments of `cell` of `height` from any earlier repair."""
-    for fragment_index in range(len(cell.holders)):
-        repairers = current.iterate_repairers(height, cell.index, fragment_index)
-        yield from islice(repairers, REPAIRER_SEARCH_DEPTH)
-    yield from islice(current.leaving, FALLBACK_CANDIDATE_COUNT)
-    # Joins can push the repairers of a smaller network beyond the search depth. Those have the
-    # lowest indices.
-    is_dialable = current.placement.is_dialable
-    inbound_peers = (peer for peer in current.reachable if is_dialable[peer])
-    yield from islice(inbound_peers, FALLBACK_CANDIDATE_COUNT)
+    if len(current.repairers) > SMALL_RING_SIZE:
+        indices = range(MAXIMUM_FRAGMENT_COUNT)
+        rings = [current.iterate_repairers(height, cell.index, index) for index in indices]
+        for _ in range(LARGE_RING_DEPTH):
+            yield from map(next, rings)
+    yield from iterate_earlier_servers(current)
+
+
+def iterate_earlier_servers(current: Layout) -> Iterator[int]:
+    """Yield the leaving servers, and the others with the lowest indices; the reachable ones first.
+
+    Those are all servers of a small network, also after joins have made it a large one.
+    """
+    servers = PeerSet.from_mask(current.placement.is_dialable)
+    oldest = PeerSet.from_indices(islice(servers - current.leaving, SMALL_RING_SIZE))
+    leaving = servers & current.leaving
+    reachable = current.reachable
+    return chain(leaving & reachable, oldest & reachable, (leaving | oldest) - reachable)
+
+
+def _select_least_loaded(candidates: Iterator[int], loads: Counter[int]) -> int:
+    """Return the first candidate with the fewest fragments. Most searches end early."""
+    loaded = []
+    for peer in candidates:
+        if not loads[peer]:
+            return peer
+        loaded.append(peer)
+    return min(loaded, key=loads.__getitem__)

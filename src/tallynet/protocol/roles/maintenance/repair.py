@@ -1,9 +1,9 @@
 """Background work that restores this peer's share of the network's data.
 
-That share is the labels of all final rounds; its fragments of the retained rounds, including those
-of holders that are gone; and, after a restart, its cell's logs and fragments of the open round.
-While any of it may be missing, the status says so, and the removal of a holder waits. An
-outbound-only peer has no share, and no peer has a share of a vote that is proven lost.
+That share is the labels of all final rounds; the fragments of retained rounds that the chain
+assigns to it; and, after a restart, its cell's logs and fragments of the open round. While any of
+it may be missing from the fsynced disk, the status says so, and the removal of a server waits. An
+outbound-only peer has no share. What is proven lost is reported as lost, and is no longer missing.
 """
 
 from dataclasses import dataclass, field
@@ -12,6 +12,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -20,17 +21,17 @@ from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.dispersal import FragmentKey
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
-from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
-from tallynet.protocol.roles.maintenance.repair_queue import Assignment, RepairQueue
+from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
+from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
+from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
-# The smallest transfer requests about this many bytes, or one fragment. A long repair scales it up.
-TRANSFER_BYTES = 16_000
 MAX_TRANSFER_FRAGMENT_COUNT = 16
 # The CPU time to examine one height: to read its fragments, and to build its layout.
 EXAMINATION_SECONDS = 0.002
 EXAMINATION_SECONDS_PER_PEER = 1e-6
+_FIRST_KEY: FragmentKey = (-1, b"", 0)
 
 
 @dataclass
@@ -38,10 +39,10 @@ class _Job:
     """The repair of one height."""
 
     height: int
-    assignments: list[Assignment]
+    assignments: Assignments
     recovery: LogRecovery | None  # for an attempt of the open round, which may have no closed set
     requested: list[FragmentKey] = field(default_factory=list)  # in the current transfer
-    lost: set[FragmentKey] = field(default_factory=set)
+    is_blocked: bool = False  # a search has failed while one of its sources was silent
     is_syncing: bool = False
 
 
@@ -65,50 +66,73 @@ class Repair:
         self._disk = disk
         self._history = history
         self._freshness = freshness
-        self._labels = labels
         self._height_states = height_states
-        self._queue = RepairQueue(environment, history, freshness)
+        self._label_repair = LabelRepair(environment, disk, history, labels)
+        self._queue = RepairQueue(environment, disk, history, freshness)
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
         self._fragment_budget = RepairBudget(environment)
-        self._label_budget = RepairBudget(environment)
-        self._requested_round: int | None = None  # whose labels are being fetched
-        self._label_cursor = 1
-        self._failure_seconds = 0.0  # since the last progress of the handover, with a quorum
-        self._check_time = self._clock.now
+        # By height: the last fragment of the failed transfer. The next one continues after it.
+        self._blocked: dict[int, FragmentKey] = {}
+        self._lost: dict[int, set[FragmentKey]] = {}  # by height; empty if only a closed set is
+        self._has_failed = False  # whether the last job was blocked, or has found a loss
+        self._retry_time = self._clock.now  # for a blocked height
+        self._epoch = history.epoch  # as of the last decisions
+        self._handover_round = history.last_final_round  # no leaving peer stores a later one
 
     @property
     def is_taking_over(self) -> bool:
-        """Whether this peer still copies from leaving peers, and has not long failed to."""
-        has_failed = self._failure_seconds >= self._timing.repair_delay_seconds
-        return not has_failed and self._has_handover_work
+        """Whether this peer's fsynced disk may lack a part of its share that a leaving peer has."""
+        if not self._history.epoch.layout.leaving:
+            return False
+        lacks_labels = self._has_share and self._label_repair.find_missing_round() is not None
+        return lacks_labels or any(n <= self._handover_round for n in self._queue.rounds.values())
 
     @property
-    def _has_handover_work(self) -> bool:
-        """The proposer cannot see the labels of a leaving peer that is down."""
-        is_source_down = (
-            self._has_share and self._history.epoch.layout.leaving & self._detector.suspected
-        )
-        return self._queue.has_handover_work or bool(
-            is_source_down and self._labels.find_missing_round()
-        )
+    def blocked_rounds(self) -> tuple[list[int], list[int]]:
+        """The final rounds whose labels, and whose votes, only a silent peer may still have."""
+        rounds = (self._queue.rounds.get(height, 0) for height in self._blocked)
+        tally_rounds = sorted(n for n in rounds if 0 < n <= self._history.last_final_round)
+        return self._label_repair.list_blocked_rounds(), tally_rounds
+
+    @property
+    def lost_rounds(self) -> tuple[list[int], list[int]]:
+        """The rounds whose labels, and the retained ones of which a vote, no server has."""
+        rounds = (self._history.get_decision(height).round_number for height in self._lost)
+        return self._label_repair.list_lost_rounds(), sorted(rounds)
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
         if not self._has_share:
             return None
-        rounds = (self._labels.find_missing_round(), *self._queue.rounds.values())
+        rounds = (self._label_repair.find_missing_round(), *self._queue.rounds.values())
         return min(filter(None, rounds), default=None)
 
     def handle_decisions(self, ended_store: VoteStore | None) -> None:
         """`ended_store` is of the height that this peer has just left, if it took part."""
-        queue, job = self._queue, self._job
-        if queue.handle_decisions(ended_store):
-            self._failure_seconds, self._job = 0.0, None
-        elif job is not None and (job.recovery is not None or job.height not in queue.rounds):
-            self._job = None
-        if self._job is None:
-            self._fragment_budget.end_transfer()
+        history, queue = self._history, self._queue
+        previous, epoch = self._epoch, history.epoch
+        self._epoch = epoch
+        queue.handle_decisions(ended_store)
+        first_height = history.get_last_height(history.first_retained_round)
+        self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
+        self._blocked = {h: key for h, key in self._blocked.items() if h in queue.rounds}
+        # A leaving peer is a holder if no other server is reachable. A skipped height may have had
+        # such holders, or no leaving peers.
+        known_leaving = previous.layout.leaving - previous.layout.repairers
+        if epoch.height > previous.height + 1:
+            known_leaving = NO_PEERS
+        if epoch.layout.leaving - known_leaving:  # it may have found what this peer holds as lost
+            self._handover_round = history.last_final_round
+            self._label_repair.restart_searches(includes_lost=True)
+            for height in self._lost:
+                queue.repeat_height(height)
+            self._lost = {}
+        if len(epoch.registry.removed) > len(previous.registry.removed):  # its silence has ended
+            self._label_repair.restart_searches(includes_lost=False)
+            self._blocked = {}
+        if self._job is not None and self._job.recovery is not None:
+            self._end_job()
 
     def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
         status = self._get_log_status(request.subject_height)
@@ -119,63 +143,46 @@ class Repair:
         if self._job is not None and self._job.recovery is not None:
             self._job.recovery.handle_reply(sender, reply)
 
-    def check_timeouts(self, has_quorum: bool) -> None:
+    def check_timeouts(self) -> None:
         if not self._has_share:
             return
-        # A partition or a pause must not use up the timeout: the only copies may be leaving.
-        seconds, self._check_time = self._clock.now - self._check_time, self._clock.now
-        if has_quorum and self._history.epoch.layout.leaving and self._has_handover_work:
-            self._failure_seconds += min(max(seconds, 0), self._timing.max_retry_delay_seconds)
-        self._backfill_labels()
-        self._queue.check_timeouts()
+        self._label_repair.check_timeouts()
+        self._queue.examine_heights()
+        if self._job is not None and not self._is_assigned(self._job):
+            self._end_job()
         if not self._queue.rounds:
             self._fragment_budget.reset_scale()
         elif self._fragment_budget.check_pause():
-            if self._job is None:
-                self._job = self._start_job(next(iter(self._queue.rounds)))
-            if self._queue.defer_height(self._job.height, self._job.assignments):
-                self._job = None
-                self._charge_examination()
-            elif not self._job.is_syncing:
+            if self._job is None and (height := self._select_height()) is not None:
+                self._job = self._start_job(height)
+            if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
 
-    def _backfill_labels(self) -> None:
-        """Fetch the oldest first, so that each round can come as a delta."""
-        budget = self._label_budget
-        if self._requested_round is not None and budget.is_transfer_overdue:
-            self._label_cursor = self._requested_round + 1  # a lost round must not block later ones
-            self._requested_round = None
-            budget.end_transfer()
-        round_number = self._select_label_round()
-        if self._requested_round not in (None, round_number):
-            self._requested_round = None
-            self._disk.request_sync()
-            budget.end_transfer()
-        if round_number is not None and budget.check_pause():
-            self._requested_round = round_number
-            self._labels.fetch_labels(round_number, TRANSFER_BYTES)
-            budget.continue_transfer()
+    def _select_height(self) -> int | None:
+        """Return the first examined height. A blocked one waits for all others, and for a pause."""
+        heights = [height for height in self._queue.rounds if height in self._queue.assignments]
+        if (height := next((h for h in heights if h not in self._blocked), None)) is not None:
+            return height
+        return heights[0] if heights and self._clock.check_deadline(self._retry_time) else None
 
-    def _select_label_round(self) -> int | None:
-        """Return the next missing round from the cursor on, or else the first one."""
-        if (first_round := self._labels.find_missing_round()) is None:
-            return None
-        rounds = range(max(first_round, self._label_cursor), self._history.last_final_round + 1)
-        self._label_cursor = next(
-            (n for n in rounds if not self._labels.has_labels(n)), first_round
-        )
-        return self._label_cursor
+    def _is_assigned(self, job: _Job) -> bool:
+        return self._queue.assignments.get(job.height) == job.assignments
 
     def _start_job(self, height: int) -> _Job:
         history = self._history
-        epoch = history.load_epoch(height)
-        job = _Job(height, self._queue.list_assignments(epoch), recovery=None)
-        if job.assignments and epoch.round_number > history.last_final_round:
-            cell, status = job.assignments[0][0], self._get_log_status(height)
+        job = _Job(height, self._queue.assignments[height], recovery=None)
+        if self._queue.rounds[height] > history.last_final_round:
+            ((cell_index, _),) = job.assignments
+            cell = history.load_epoch(height).layout.cells[cell_index]
+            status = self._get_log_status(height)
             job.recovery = LogRecovery(
                 self._environment, self._detector, self._disk, history.height, height, cell, status
             )
         return job
+
+    def _end_job(self) -> None:
+        self._job = None
+        self._fragment_budget.end_transfer()
 
     def _get_log_status(self, height: int) -> AcceptorStatus:
         if self._has_share and height not in self._queue.rounds:
@@ -190,14 +197,15 @@ class Repair:
             data = self._height_states.get_store(job.height).get_fragment(*job.requested[0])
             budget.adjust_scale(is_full=len(job.requested) >= self._compute_transfer_count())
             self._fragment_bytes = len(data) if data else self._fragment_bytes
-            job.requested = []
-            self._record_progress(job.height)
+            job.requested, job.is_blocked, self._has_failed = [], False, False
             budget.end_transfer()
-        elif budget.is_transfer_overdue:
-            budget.reset_scale()
+        elif job.is_blocked or budget.is_transfer_overdue:
+            self._blocked[job.height] = job.requested[-1] if job.requested else _FIRST_KEY
+            self._has_failed = True
+            self._retry_time = self._clock.now + self._timing.repair_interval_seconds
             self._queue.postpone_height(job.height)
-            self._job = None
-            budget.end_transfer()
+            budget.reset_scale()
+            self._end_job()
         else:
             if missing:
                 self._request_fragments(job, missing)
@@ -206,72 +214,81 @@ class Repair:
     def _list_missing_fragments(self, job: _Job) -> list[FragmentKey] | None:
         """Return None while the votes of an assignment are being fetched."""
         missing: list[FragmentKey] = []
-        for cell, fragment_index in job.assignments:
-            store = self._height_states.get_store(job.height)
+        store = self._height_states.get_store(job.height)
+        for cell_index, fragment_index in sorted(job.assignments):
+            cell = store.epoch.layout.cells[cell_index]
             if job.recovery is None:
                 votes = store.fetch_closed_set(cell)
             else:
                 votes = job.recovery.fetch_admissions()
-            if votes is None and self._is_loss_proven(store, store.get_silent_sources(cell)):
+            if votes is None and self._check_loss(job, store.get_silent_sources(cell)):
                 continue
             if votes is None:
                 return None
-            keys = {(*vote, fragment_index) for vote in votes.items()} - job.lost
+            keys = {(*vote, fragment_index) for vote in votes.items()}
+            keys -= self._lost.get(job.height, set())
             missing += [key for key in keys if store.get_fragment(*key) is None]
         return missing
 
     def _request_fragments(self, job: _Job, missing: list[FragmentKey]) -> None:
         if (height_state := self._height_states.get_state(job.height)) is None:
+            self._check_base_labels(job, missing)
             return
         if not job.requested:
             self._outbox.count_mark(Mark.FRAGMENT_REPAIRED)
             # All fragments of a vote are requested together.
-            job.requested = sorted(missing)[: self._compute_transfer_count()]
-        store = self._height_states.get_store(job.height)
+            last_key = self._blocked.get(job.height, _FIRST_KEY)
+            missing.sort(key=lambda key: (key <= last_key, key))
+            job.requested = missing[: self._compute_transfer_count()]
         # The source of a lost vote stays silent, so this peer asks the holders itself.
-        is_loss_likely = job.lost or self._fragment_budget.is_transfer_stalled
+        is_loss_likely = self._has_failed or job.height in self._lost
+        is_loss_likely |= self._fragment_budget.is_transfer_stalled
         for key in sorted(set(job.requested).intersection(missing)):
             height_state.reconstruction.request_fragment(*key, NO_PEERS)
-            if is_loss_likely and store.custody.is_final:
+            if is_loss_likely and job.recovery is None:
                 rebuild = height_state.reconstruction.rebuild_vote(*key[:2])
-                if rebuild.vote is None and self._is_loss_proven(store, rebuild.silent_sources):
+                if rebuild.vote is None and self._check_loss(job, rebuild.silent_sources):
                     self._outbox.count_mark(Mark.REPAIR_ABANDONED)
-                    job.lost.add(key)
+                    self._lost[job.height].add(key)
+
+    def _check_base_labels(self, job: _Job, missing: list[FragmentKey]) -> None:
+        """Votes are coded against the previous labels, so they are blocked or lost with those."""
+        base_round = self._queue.rounds[job.height] - 1
+        if base_round in self._label_repair.list_lost_rounds():
+            self._lost.setdefault(job.height, set()).update(missing)
+        else:
+            job.is_blocked = base_round in self._label_repair.list_blocked_rounds()
 
     def _compute_transfer_count(self) -> int:
         count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES / self._fragment_bytes)
         return max(1, int(count * self._fragment_budget.scale))
 
-    def _is_loss_proven(self, store: VoteStore, silent_sources: PeerSet | None) -> bool:
-        """Return whether a failed search was answered by every source that can still return."""
-        if silent_sources is None or not store.custody.is_final:
+    def _check_loss(self, job: _Job, silent_sources: PeerSet | None) -> bool:
+        """Record a failed search. Return whether every server that can return has answered it."""
+        if silent_sources is None or job.recovery is not None:
             return False
-        members = self._history.epoch.registry.members
-        return not any(peer in members and members.is_dialable[peer] for peer in silent_sources)
+        servers = PeerSet.from_mask(self._history.epoch.layout.placement.is_dialable)
+        if is_lost := is_absence_proven(silent_sources, servers):
+            self._lost.setdefault(job.height, set())
+        else:
+            job.is_blocked = True
+        return is_lost
 
     def _finish_job(self, job: _Job) -> None:
         def handle_sync() -> None:
             if self._job is job:
-                self._record_progress(job.height)
                 self._job = None
-                del self._queue.rounds[job.height]
+                if self._is_assigned(job):
+                    self._queue.record_stored(job.height, job.assignments)
+                self._blocked.pop(job.height, None)
                 self._outbox.notify_progress()
                 self._clock.schedule_check(self._clock.now)
 
         job.is_syncing = True
-        self._charge_examination()
-        if job.assignments:
-            self._height_states.get_store(job.height).save_fragments()
-            self._disk.call_after_sync(handle_sync)
-        else:
-            handle_sync()
-
-    def _charge_examination(self) -> None:
+        self._has_failed = job.height in self._lost
         peer_count = len(self._history.epoch.registry.members)
         self._fragment_budget.end_transfer(
             EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count
         )
-
-    def _record_progress(self, height: int) -> None:
-        if self._queue.rounds[height] <= self._queue.handover_round:
-            self._failure_seconds = 0.0
+        self._height_states.get_store(job.height).save_fragments()
+        self._disk.call_after_sync(handle_sync)

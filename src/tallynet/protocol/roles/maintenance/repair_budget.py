@@ -9,6 +9,8 @@ import math
 
 from tallynet.protocol.environment.environment import Environment
 
+# The smallest transfer requests about this many bytes, or one fragment. A long repair scales it up.
+TRANSFER_BYTES = 16_000
 TRANSFER_TIME_PERCENT = 25
 TARGET_TRANSFER_SECONDS = 1.0
 MAX_TRANSFER_SCALE = 16

@@ -1,197 +1,166 @@
-"""The heights of which this peer may lack fragments, and what it is assigned of each."""
+"""The heights of which this peer may lack fragments, and what it is assigned of each.
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+A height is queued when it is decided, at each start, and whenever a decision changes the servers.
+An examination then computes this peer's share, and ends the entry if that is known to be stored.
+"""
+
 from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.protocol.chain.custody import Custody, get_repair_view
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT, assign_repairers
+from tallynet.protocol.interface import Table
+from tallynet.protocol.placement.repairers import SMALL_RING_SIZE, RepairView
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
 from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
-Assignment = tuple[Cell, int]  # this peer stores this fragment index of each vote of the cell
+# The CPU time to build the layout of one height, and the limit for one batch of examinations.
+LAYOUT_SECONDS = 0.0003
+LAYOUT_SECONDS_PER_PEER = 1e-6
+EXAMINATION_BATCH_SECONDS = 0.05
+
+Assignment = tuple[int, int]  # of each vote of this cell, this peer stores this fragment index
+Assignments = frozenset[Assignment]
 
 
 class RepairQueue:
-    def __init__(self, environment: Environment, history: History, freshness: Freshness) -> None:
+    def __init__(
+        self, environment: Environment, disk: Disk, history: History, freshness: Freshness
+    ) -> None:
         self.rounds: dict[int, int] = {}  # by height, in the order of their repair
-        self.handover_round = 0  # the last final round when all retained ones were last queued
-        self._deferred_heights: set[int] = set()  # their repair needs no leaving peer
-        self._clock = environment.clock
+        # For the heights of `rounds` that are examined: the assignments that are not yet stored.
+        self.assignments: dict[int, Assignments] = {}
+        self._stored: dict[int, Assignments] = {}  # by final height: fsynced, or proven lost
         self._index = environment.identity.index
         self._can_hold = environment.identity.certificate.is_dialable
-        self._timing = environment.identity.timing
+        self._disk = disk
         self._history = history
         self._freshness = freshness
+        self._budget = RepairBudget(environment)
         self._last_round = 0  # the last final one that has been considered
         self._last_height = BOOTSTRAP_HEIGHT
-        self._departed = NO_PEERS  # removed or leaving
-        self._handover_view: tuple[PeerSet, PeerSet] | None = None
-        self._absence_times: dict[int, float] = {}  # since when the decisions omit each peer
-        # A change of the reachable peers rarely gives this peer new assignments. So these rounds
-        # are reviewed one at a time, and queued only if they have some.
-        self._review_rounds: list[int] = []
-        self._review_view: tuple[PeerSet, PeerSet] | None = None
-        self._review_time = self._clock.now
+        self._view: RepairView | None = None
         self.handle_decisions(ended_store=None)
 
-    @property
-    def _retained_rounds(self) -> range:
-        return range(self._history.first_retained_round, self._history.last_final_round + 1)
-
-    @property
-    def has_handover_work(self) -> bool:
-        return any(map(self._may_need_handover, self.rounds))
-
-    def handle_decisions(self, ended_store: VoteStore | None) -> bool:
-        """Queue the new heights. Return whether departures have changed this peer's assignments."""
+    def handle_decisions(self, ended_store: VoteStore | None) -> None:
         if not self._can_hold:
-            return False
-        history, epoch, retained = self._history, self._history.epoch, self._retained_rounds
-        self.rounds = {
-            height: number
-            for height, number in self.rounds.items()
-            if retained.start <= number <= self._last_round or number == epoch.round_number
-        }
+            return
+        history, epoch = self._history, self._history.epoch
+        retained = range(history.first_retained_round, history.last_final_round + 1)
+        for height, number in list(self.rounds.items()):
+            if not (retained.start <= number <= self._last_round or number == epoch.round_number):
+                self._remove_height(height)
+        first_height = history.get_last_height(retained.start)
+        self._stored = {h: items for h, items in self._stored.items() if h >= first_height}
         for height in history.list_heights(epoch.round_number):
             if height > self._last_height and not self._is_fresh(height):
                 self.rounds[height] = epoch.round_number
-        new_rounds = range(max(retained.start, self._last_round + 1), retained.stop)
-        if ended_store is not None and self._has_enough_fragments(ended_store):
-            self._add_rounds(new_rounds, skipped_height=ended_store.epoch.height)
-        else:
-            self._add_rounds(new_rounds)
+        if ended_store is not None and self._has_own_fragments(ended_store):
+            self._stored[ended_store.epoch.height] = self._list_own_assignments(ended_store.epoch)
+        view = get_repair_view(history)
+        first_round = self._last_round + 1 if view == self._view else retained.start
+        for number in reversed(range(max(retained.start, first_round), retained.stop)):
+            self._add_height(history.get_last_height(number), number)
         self._last_round, self._last_height = history.last_final_round, epoch.height
-
-        departed = PeerSet.from_indices(epoch.registry.removed) | epoch.layout.leaving
-        # While peers are leaving, a new placement changes who takes their fragments.
-        view = (epoch.registry.indices, epoch.layout.placement.reachable)
-        is_handover = bool(
-            departed - self._departed or (epoch.layout.leaving and view != self._handover_view)
-        )
-        if is_handover:
-            self.handover_round, self._deferred_heights = history.last_final_round, set()
-            self._add_rounds(retained)
-        self._departed, self._handover_view = departed, view
-        self._absence_times = {
-            peer: self._absence_times.get(peer, self._clock.now) for peer in epoch.layout.absent
-        }
-        return is_handover
+        self._view = view
 
     def postpone_height(self, height: int) -> None:
         self.rounds[height] = self.rounds.pop(height)
 
-    def defer_height(self, height: int, assignments: list[Assignment]) -> bool:
-        """Postpone `height` once, and return True, if its cells can spare the leaving peers.
+    def record_stored(self, height: int, assignments: Assignments) -> None:
+        """End the entry of `height`, whose `assignments` are what this peer lacked."""
+        if self.rounds[height] <= self._last_round:
+            self._stored[height] = self._stored.get(height, frozenset()) | assignments
+        self._remove_height(height)
 
-        Otherwise a removal would wait for each peer that is refilling an empty disk.
-        """
-        if not (assignments and self._may_need_handover(height)):
-            return False
-        absent = self._find_absent_peers()
-        if any(len(c.rule.members - absent) < c.required_fragment_count for c, _ in assignments):
-            return False
-        self._deferred_heights.add(height)
-        self.postpone_height(height)
-        return True
+    def repeat_height(self, height: int) -> None:
+        """Check the disk again for a final, retained `height`."""
+        self._stored.pop(height, None)
+        self._add_height(height, self._history.get_decision(height).round_number)
 
-    def list_assignments(self, epoch: Epoch) -> list[Assignment]:
-        is_open = epoch.round_number > self._history.last_final_round
-        if is_open and self._is_fresh(epoch.height):
-            return []
-        if is_open:
-            return self._list_own_assignments(epoch)
-        absent = self._find_absent_peers()
-        needed = self._list_needed_assignments(epoch, absent)
-        return needed + self._list_repairer_assignments(epoch, absent)
-
-    def check_timeouts(self) -> None:
-        if not (self._absence_times or self._departed):
+    def examine_heights(self) -> None:
+        if len(self.assignments) == len(self.rounds) or not self._budget.check_pause():
             return
-        if not self._clock.check_deadline(self._review_time):
-            return
-        history, absent = self._history, self._find_absent_peers()
-        view = (history.epoch.layout.reachable, absent)
-        if not self._review_rounds and view != self._review_view:
-            self._review_view = view
-            self._review_rounds = list(self._retained_rounds) if absent else []
-        interval = self._timing.repair_interval_seconds
-        if not self._review_rounds:
-            interval = max(interval, self._timing.heartbeat_interval_seconds)
-        elif (number := self._review_rounds.pop()) in self._retained_rounds:
-            height = history.get_last_height(number)
-            if self._list_repairer_assignments(history.build_epoch(height), absent):
-                self.rounds.setdefault(height, number)
-        self._review_time = self._clock.now + interval
-        self._clock.schedule_check(self._review_time)
+        peer_count = len(self._history.epoch.registry.members)
+        seconds = LAYOUT_SECONDS + LAYOUT_SECONDS_PER_PEER * peer_count
+        heights = [height for height in self.rounds if height not in self.assignments]
+        batch = heights[: max(1, int(EXAMINATION_BATCH_SECONDS / seconds))]
+        for height in batch:
+            assignments = self._list_assignments(self._history.load_epoch(height))
+            if missing := assignments - self._stored.get(height, frozenset()):
+                self.assignments[height] = missing
+            else:
+                self._remove_height(height)
+        if len(batch) < len(heights):
+            self._budget.end_transfer(seconds * len(batch))
 
-    def _may_need_handover(self, height: int) -> bool:
-        return (
-            bool(self._history.epoch.layout.leaving)
-            and self.rounds[height] <= self.handover_round
-            and height not in self._deferred_heights
-        )
+    def _add_height(self, height: int, round_number: int) -> None:
+        self.rounds.setdefault(height, round_number)
+        self.assignments.pop(height, None)
 
-    def _add_rounds(self, rounds: range, skipped_height: int | None = None) -> None:
-        for number in reversed(rounds):
-            if (height := self._history.get_last_height(number)) != skipped_height:
-                self.rounds.setdefault(height, number)
+    def _remove_height(self, height: int) -> None:
+        del self.rounds[height]
+        self.assignments.pop(height, None)
 
     def _is_fresh(self, height: int) -> bool:
         return self._freshness.get_acceptor_status(height) is AcceptorStatus.FRESH
 
-    def _has_enough_fragments(self, store: VoteStore) -> bool:
-        """A fresh process has lost nothing: the votes that it lacks were admitted without it.
-
-        But if it lacks many, there was an outage, and other holders have two fragments of those.
-        """
-        for cell, index in self._list_own_assignments(store.epoch):
-            if (closed_set := store.get_closed_set(cell.index)) is None:
-                return False
-            missing_count = sum(store.get_fragment(*v, index) is None for v in closed_set.items())
-            spare_count = len(cell.holders) - cell.required_fragment_count
-            if missing_count > (spare_count if self._is_fresh(store.epoch.height) else 0):
-                return False
-        return True
-
-    def _list_needed_assignments(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
-        """Omit a cell in which this peer was one of a few unreachable holders.
-
-        Its votes have the fragments that their admission required, and each further one can cost
-        the rebuild of a whole vote.
-        """
-        reachable = self._history.get_decision(epoch.height).reachable - absent
-        return [
-            (cell, index)
-            for cell, index in self._list_own_assignments(epoch)
-            if self._index in reachable
-            or len(cell.rule.members & reachable) < cell.required_fragment_count
-        ]
-
-    def _find_absent_peers(self) -> PeerSet:
-        limit = self._clock.now - self._timing.repair_delay_seconds
-        absent = (peer for peer, time in self._absence_times.items() if time <= limit)
-        return PeerSet.from_indices(absent) | self._departed
-
-    def _list_own_assignments(self, epoch: Epoch) -> list[Assignment]:
-        cell = epoch.layout.get_cell(self._index)
-        if cell is None or self._index not in cell.rule.members:
-            return []
-        return [(cell, cell.holders.index(self._index))]
-
-    def _list_repairer_assignments(self, epoch: Epoch, absent: PeerSet) -> list[Assignment]:
-        if not absent:
-            return []
-        current, old = self._history.epoch.layout, epoch.layout
-        cell_indices = current.list_repair_cells(
-            self._index, epoch.height, old.placement, REPAIRER_CHOICE_COUNT
+    def _has_own_fragments(self, store: VoteStore) -> bool:
+        """Return whether `store` is of a final round, and complete on the fsynced disk."""
+        height = store.epoch.height
+        return (
+            store.custody.is_final
+            and self._disk.is_synced(Table.FRAGMENT, height)
+            and self._disk.is_synced(Table.CLOSED_SET, height)
+            and all(
+                (closed_set := store.get_closed_set(cell_index)) is not None
+                and all(store.get_fragment(*vote, index) is not None for vote in closed_set.items())
+                for cell_index, index in self._list_own_assignments(store.epoch)
+            )
         )
-        return [
-            (cell, fragment_index)
-            for cell in map(old.cells.__getitem__, cell_indices)
-            for fragment_index, peer in assign_repairers(
-                current, epoch.height, cell, absent
+
+    def _list_assignments(self, epoch: Epoch) -> Assignments:
+        own = self._list_own_assignments(epoch)
+        if epoch.round_number > self._history.last_final_round:
+            return frozenset() if self._is_fresh(epoch.height) else own
+        custody, view = Custody(self._history, epoch), get_repair_view(self._history)
+        cell_indices = set(range(len(epoch.layout.cells)))
+        if len(view.ring) > SMALL_RING_SIZE:
+            cell_indices = {cell_index for cell_index, _ in own}.union(
+                view.layout.list_repair_cells(
+                    self._index,
+                    epoch.height,
+                    epoch.layout.placement,
+                    view.ring_depth,
+                    MAXIMUM_FRAGMENT_COUNT,
+                )
+            )
+        return self._list_missed_assignments(epoch, view).union(
+            (cell_index, fragment_index)
+            for cell_index in cell_indices
+            for fragment_index, peer in custody.get_stored_fragments(
+                epoch.layout.cells[cell_index]
             ).items()
             if peer == self._index
-        ]
+        )
+
+    def _list_missed_assignments(self, epoch: Epoch, view: RepairView) -> Assignments:
+        """A holder that has returned does not wait for a decision that lists it."""
+        if self._index in view.available | view.layout.leaving:
+            return frozenset()
+        informed = view.present & self._history.get_decision(epoch.height).reachable
+        cells = epoch.layout.cells
+        return frozenset(
+            (index, fragment_index)
+            for index, fragment_index in self._list_own_assignments(epoch)
+            if len(cells[index].rule.members & informed) < cells[index].required_fragment_count
+        )
+
+    def _list_own_assignments(self, epoch: Epoch) -> Assignments:
+        cell = epoch.layout.get_cell(self._index)
+        if cell is None or self._index not in cell.rule.members:
+            return frozenset()
+        return frozenset([(cell.index, cell.holders.index(self._index))])

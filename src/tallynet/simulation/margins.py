@@ -1,0 +1,75 @@
+"""Checks the fsynced disks against the documented margin of the retained rounds."""
+
+from collections import Counter, defaultdict
+
+from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.serialization import decode_value
+from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.violation import ViolationError
+
+
+def wait_for_shares(simulation: Simulation, timeout: float) -> None:
+    """Wait until each running, registered peer is caught up and has no `first_missing_round`."""
+
+    def is_complete() -> bool:
+        return all(
+            simulation.is_caught_up(process.index)
+            and process.peer.requests.get_status().first_missing_round is None
+            for process in simulation.list_processes()
+            if process.index in simulation.registered
+        )
+
+    simulation.wait_until(is_complete, timeout, "the repair of all running peers")
+
+
+def check_margins(simulation: Simulation) -> None:
+    """Raise `ViolationError` if the tolerated loss can take a vote of a retained round."""
+    stop_round = simulation.last_final_round + 1
+    first_round = stop_round - simulation.scenario.genesis.settings.retained_round_count
+    for round_number in range(max(1, first_round), stop_round):
+        check_round_margin(simulation, round_number)
+
+
+def check_round_margin(simulation: Simulation, round_number: int) -> None:
+    final_round, loss_count = simulation.promises.rounds[round_number], _count_losses(simulation)
+    height = final_round.decision.height
+    slice_count = simulation.chain.get_epoch(height).layout.slice_count
+    indices: dict[tuple[int, VoteId], dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for peer in simulation.registered:
+        for row in simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height).values():
+            for voter, vote_id, index, _ in decode_value(row, list[Fragment]):
+                indices[voter, vote_id][peer].add(index)
+    for vote in final_round.counted.items():
+        if (lost := _find_fatal_loss(indices[vote], loss_count, slice_count)) is not None:
+            detail = f"round {round_number} loses the vote of peer {vote[0]} with the peers {lost}"
+            raise ViolationError("margin", detail)
+
+
+def _count_losses(simulation: Simulation) -> int:
+    """Return how many disks of the peers' choice a round must survive.
+
+    Several cells survive one disk each, and larger losses only with some probability.
+    """
+    layout = simulation.chain.epoch.layout
+    server_count = len(layout.repairers)
+    if len(layout.cells) > 1:
+        return 1
+    loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
+    # Scarce servers survive less, and a new round has no more margin than its parity.
+    loss_count = min(loss_count, server_count * 3 // 4, server_count - layout.slice_count)
+    return min(max(1, loss_count), server_count - 1)
+
+
+def _find_fatal_loss(
+    indices: dict[int, set[int]], loss_count: int, slice_count: int
+) -> list[int] | None:
+    """Lose, one by one, the peer with the most fragments that few others have."""
+    remaining = dict(indices)
+    for _ in range(min(loss_count, len(remaining))):
+        copy_counts = Counter(index for items in remaining.values() for index in items)
+        weights = {p: sum(1 / copy_counts[i] for i in items) for p, items in remaining.items()}
+        del remaining[max(weights, key=weights.__getitem__)]
+    is_lost = len(set().union(*remaining.values())) < slice_count
+    return sorted(indices.keys() - remaining.keys()) if is_lost else None
