@@ -8,6 +8,7 @@ from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
 from tallynet.protocol.records.serialization import decode_value
+from tallynet.simulation.chain import compute_minimum
 from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -61,6 +62,8 @@ class FaultBounds:
         chain, acceptors = self._chain, self._chain.get_acceptors(height)
         if not (chain.is_sufficient(peers, height) and chain.is_decision_quorum(peers, height)):
             return False
+        if not self._can_announce(peers, height):
+            return False
         peers &= acceptors
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
         restarted_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
@@ -89,6 +92,17 @@ class FaultBounds:
                 }
                 if vote[0] in cell.voters and len(fragment_indices) < cell.slice_count:
                     return False
+        return True
+
+    def _can_announce(self, peers: PeerSet, height: int) -> bool:
+        """A chosen decision that removes acceptors also needs a quorum of the others."""
+        chain, ledger = self._chain, self._simulation.ledger.heights[height]
+        percent = self._simulation.scenario.genesis.settings.quorum_percent
+        for decision_hash, acceptors in ledger.decision_acceptors.items():
+            remaining = chain.get_acceptors(height) - ledger.removed_peers[decision_hash]
+            is_chosen = len(acceptors) >= chain.compute_decision_quorum(height)
+            if is_chosen and len(peers & remaining) < compute_minimum(len(remaining), percent):
+                return False
         return True
 
     def _can_recover(self, new_wiped: set[int], new_removals: set[int]) -> bool:

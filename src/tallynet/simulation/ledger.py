@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from tallynet.consensus.acceptor import AcceptorState
 from tallynet.consensus.messages import NO_BALLOT, Ballot, Log
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.records.cell_log import (
@@ -15,6 +16,7 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.decision import decode_proposal
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG
+from tallynet.protocol.services.membership.removal_policy import collect_indices
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.node import Hooks, Process
 
@@ -30,6 +32,7 @@ class HeightLedger:
         self.versions: dict[tuple[bytes, int], tuple[Ballot, int]] = {}
         # Who has accepted each decision (by hash), admission, and closed set (by cell, checksum).
         self.decision_acceptors: dict[bytes, set[int]] = defaultdict(set)
+        self.removed_peers: dict[bytes, PeerSet] = {}  # by the hash of a decision
         self.admission_acceptors: dict[_VoteKey, set[int]] = defaultdict(set)
         self.close_acceptors: dict[tuple[int, int], set[int]] = defaultdict(set)
         # By cell: the closed log with the highest ballot. It equals the committed one, if any.
@@ -66,7 +69,8 @@ class Ledger:
             self._record_cell_log(peer, height, state.log)
         elif state.log.entries:
             decision = decode_proposal(state.log.entries[0]).decision
-            ledger.decision_acceptors[decision.compute_hash()].add(peer)
+            ledger.decision_acceptors[decision_hash := decision.compute_hash()].add(peer)
+            ledger.removed_peers[decision_hash] = collect_indices(decision.removals)
 
     def _record_cell_log(self, peer: int, height: int, log: Log) -> None:
         """Interpret the log as the design specifies, without the protocol's `CellState`."""

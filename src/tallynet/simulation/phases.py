@@ -10,6 +10,7 @@ from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
+from tallynet.simulation.handover import Handover
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
@@ -48,6 +49,8 @@ class Phases:
         self._cycle.start_cycle()
         if self._scenario.is_maintenance:
             Maintenance(simulation).run_scenario()
+        elif self._scenario.is_handover:
+            Handover(simulation).run_scenario()
         elif self._scenario.is_fault_free:
             self._run_phase(self._run_without_faults, max_abort_count=0)
             self._run_phase(self._run_recovery_phase, max_abort_count=0)

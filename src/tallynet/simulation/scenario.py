@@ -139,6 +139,7 @@ class Scenario:
     trigger_probability: float = 0.0  # that a fault waits for a certain message or write
     disk_model: DiskModel = DiskModel.BOUNDED
     is_maintenance: bool = False  # an operator replaces disks and peers, in place of any fault
+    is_handover: bool = False  # servers are replaced during faults that `Handover` draws
 
     @property
     def is_fault_free(self) -> bool:
@@ -162,6 +163,9 @@ def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
 
 def generate_scenario(seed: int) -> Scenario:
     scenario, random = _generate_always_on_scenario(seed), Random(f"sleep {seed}")
+    handover_random = Random(f"handover {seed}")
+    if handover_random.random() < 0.07 and len(scenario.genesis.members) <= 30:
+        return _convert_to_handover(handover_random, scenario)
     if random.random() < 0.3 and len(scenario.genesis.members) > 1 and not scenario.is_maintenance:
         return _add_sleep(random, scenario)
     return scenario
@@ -250,6 +254,24 @@ def _convert_to_maintenance(scenario: Scenario) -> Scenario:
         for member in scenario.genesis.members
     ]
     return replace(scenario, genesis=build_genesis(settings, members), is_maintenance=True)
+
+
+def _convert_to_handover(random: Random, scenario: Scenario) -> Scenario:
+    """Keep the peers, links and sizes. The servers can be as few as one."""
+    members, settings = scenario.genesis.members, scenario.genesis.settings
+    server_count = random.choice([1, 2, 3, len(members), len(members)])
+    members = [structs.replace(m, accepts_inbound=m.index < server_count) for m in members]
+    settings = structs.replace(settings, quorum_percent=60, cohort_minimum_percent=0)
+    return Scenario(
+        seed=scenario.seed,
+        genesis=build_genesis(settings, members),
+        links=scenario.links,
+        max_latency_seconds=scenario.max_latency_seconds,
+        max_sync_seconds=scenario.max_sync_seconds,
+        is_encoded=scenario.is_encoded,
+        round_count=scenario.round_count,
+        is_handover=True,
+    )
 
 
 def _generate_settings(random: Random, peer_count: int) -> Settings:
