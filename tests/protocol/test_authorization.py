@@ -48,14 +48,14 @@ TYPES_BY_ROLES = [
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
-        " RemovalReply FragmentsReply TaskRequest",
+        " RemovalReply FragmentsReply TaskRequest EvidenceReply",
     ),
     (CELL, "AdmitRequest Upload"),
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
-        " ReceiptRequest CellView"
+        " ReceiptRequest CellView SlotFree EvidenceRequest TaskRefusal"
         " FragmentsRequest RestoreRequest TaskResult",
     ),
 ]
@@ -158,7 +158,7 @@ def test_only_holders_of_its_cell_get_the_fragments_of_a_vote(state):
         run_round(simulation, range(PEER_COUNT))
     current = simulation.chain.epoch
     assert (current.height > epoch.height) == (state != "open")
-    request = FragmentsRequest(current.height, epoch.height, voter, None)
+    request = FragmentsRequest(current.height, epoch.height, voter, bytes(8))
 
     served = {
         sender

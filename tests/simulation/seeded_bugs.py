@@ -139,7 +139,7 @@ SEEDED_BUGS = {
     ),
     "other_vector_is_acknowledged": SeededBug(
         {"one_admission", "durability"},
-        [Patch(Voter.submit_vote, "admitted_id == vote_id and self", "admitted_id and self")],
+        [Patch(Voter.submit_vote, "== vote_id and is_synced:", "and is_synced:")],
     ),
     "partial_tally_is_added_twice": SeededBug(
         {"exact_tally"},

@@ -123,7 +123,7 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
         simulation.chain.epoch.height
     ).reconstruction
     for _ in range(40):
-        reconstruction.rebuild_vote(1, bytes(8))  # no holder has such a vote
+        reconstruction.rebuild_vote(0, bytes(8))  # no holder has such a vote
         process.request_flush()
         simulation.scheduler.advance_time(1)
 

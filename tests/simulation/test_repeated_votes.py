@@ -5,8 +5,7 @@ import pytest
 
 from tallynet.protocol.chain.saved_vote import SavedVote
 from tallynet.protocol.interface import Key, Table, VoteState
-from tallynet.protocol.messages.dispersal import Admission, Fragment, StoreFragments
-from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
+from tallynet.protocol.messages.dispersal import Admission
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.reference import hash_integers
@@ -14,7 +13,6 @@ from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
-    deliver_message,
     get_status,
     join_peers,
     run_round,
@@ -132,7 +130,7 @@ def test_second_vector_is_refused_in_the_open_round_also_after_a_restart():
     assert simulation.last_final_round == 0
 
 
-def test_restarted_voter_refuses_no_vector_that_an_aborted_attempt_may_hold():
+def test_restarted_voter_refuses_another_vector_after_an_abort():
     simulation, voter = start_with_voter()
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
     simulation.stop_peers([voter])
@@ -141,22 +139,4 @@ def test_restarted_voter_refuses_no_vector_that_an_aborted_attempt_may_hold():
     join_peers(simulation, 1)  # it aborts the attempt
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
 
-    assert poll_vote(simulation, voter, THIRD) is VoteState.PENDING
-
-
-def test_holder_without_the_admission_offers_neither_of_two_vectors():
-    simulation, voter = start_with_voter()
-    epoch = simulation.chain.epoch
-    holder, searcher = epoch.layout.cells[0].holders[:2]
-    replies = []
-    simulation.hooks.on_send.append(
-        lambda _, __, frame: replies.extend(m for m in frame if type(m) is FragmentsReply)
-    )
-    for vote_id in (b"11111111", b"22222222"):
-        fragments = StoreFragments(epoch.height, [Fragment(voter, vote_id, 0, b"data")])
-        deliver_message(simulation, voter, holder, fragments)
-        request = FragmentsRequest(epoch.height, epoch.height, voter, vote_id=None)
-        deliver_message(simulation, searcher, holder, request)
-        simulation.scheduler.advance_time(0.5)
-
-    assert [len(reply.fragments) for reply in replies] == [1, 0]
+    assert poll_vote(simulation, voter, THIRD) is VoteState.ALREADY_VOTED

@@ -123,7 +123,7 @@ def test_losses_of_one_group_reach_the_proposer_as_one_message(simulation):
     )
     for cell in list(epoch.layout.cells)[: CELL_COUNT // 2]:
         process = simulation.nodes[cell.holders[-1]].process
-        process.peer._height_states.get_store(epoch.height).report_loss(cell)
+        process.peer._height_states.get_store(epoch.height).report_loss(cell, PeerSet())
         process.request_flush()
     simulation.scheduler.advance_time(0.9)
     proposer = simulation.nodes[list_path(simulation, 0)[-1]].process.peer

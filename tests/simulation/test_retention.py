@@ -49,9 +49,16 @@ def test_peer_that_missed_500_rounds_catches_up_and_serves_them():
     for _ in range(500):
         run_round(simulation, [0, 1])
 
+    label_counts = []  # on its disk, at each progress from the moment at which it is ready
+
+    def record_label_count(process):
+        if process.index == 2 and process.peer.is_ready:
+            label_counts.append(len(process.node.storage.tables[Table.LABELS]))
+
+    simulation.hooks.on_progress.append(record_label_count)
     start_peers(simulation, [2])
 
-    assert len(simulation.nodes[2].storage.tables[Table.LABELS]) <= 3
+    assert label_counts[0] <= 3
     for round_number in (1, 250, 499, 500):
         simulation.clients[2].read_round(round_number)
     read_tally(simulation, 2, 401)

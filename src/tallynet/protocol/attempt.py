@@ -23,9 +23,12 @@ from tallynet.protocol.messages.dispersal import (
     CarryRequest,
     CellView,
     DispersalRequest,
+    EvidenceReply,
+    EvidenceRequest,
     ReceiptRequest,
     Receipts,
     RoundStatus,
+    SlotFree,
     StoreFragments,
     Upload,
     UploadRequest,
@@ -47,6 +50,7 @@ from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, F
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
+from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
@@ -149,6 +153,7 @@ class Attempt:
         self._migration = VoteMigration(
             environment, detector, epoch, cell, height_states, self._disperser
         )
+        evidence_reporter = EvidenceReporter(environment, disk, epoch, freshness, height_states)
         self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
@@ -186,6 +191,7 @@ class Attempt:
             FreshnessRequest: self._handle_freshness_request,
             AdmitRequest: self.cell_leader.handle_admit_request,
             Admission: self.voter.handle_admission,
+            SlotFree: self.voter.handle_free_slot,
             Upload: self._disperser.handle_upload,
             UploadRequest: self._handle_upload_request,
             StoreFragments: self._handle_fragments,
@@ -194,6 +200,8 @@ class Attempt:
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: self._handle_dispersal_request,
             CarryRequest: self._migration.handle_request,
+            EvidenceRequest: evidence_reporter.handle_request,
+            EvidenceReply: self._migration.handle_evidence,
             CarryReply: self.cell_leader.handle_carry_reply,
             CellRequest: self.holder.handle_request,
             CellReply: self.cell_leader.handle_log_reply,
@@ -383,7 +391,7 @@ class Attempt:
     def _route_loss(self, sender: int, message: InputLost) -> None:
         self._router.check_address(message.level, PeerSet.from_indices([message.cell_index]))
         if message.level == self._router.top_level:
-            self._proposer.supervisor.handle_loss(message)
+            self._proposer.supervisor.losses.add_report(message)
         else:
             self._report_forwarder.handle_loss(message)
 

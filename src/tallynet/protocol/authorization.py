@@ -102,6 +102,10 @@ class Sender:
         cell = self._layout.get_cell(self._authorizer.index)
         return cell is not None and self.index in cell.rule.members
 
+    def is_holder_of_named_voter(self, message: dispersal.EvidenceRequest) -> bool:
+        cell = self._layout.get_cell(message.voter)
+        return cell is not None and self.index in cell.rule.members
+
     def is_cell_leader(self, message: Message) -> bool:
         """An outbound-only voter leads only itself: it reports that it reaches no holder."""
         return self.is_cell_voter(message) and self.is_server(message)
@@ -157,7 +161,7 @@ class Sender:
         # A refusal has no fragments. Its only effect is that the sender is not asked again.
         return all(self._is_custodian_of(item.voter) for item in message.fragments)
 
-    def is_executor(self, message: tallying.TaskResult) -> bool:
+    def is_executor(self, message: tallying.TaskResult | tallying.TaskRefusal) -> bool:
         is_valid = self._epoch.graph.is_valid_edge(message.edge)
         return is_valid and self.index in self._custody.iterate_executors(message.edge.task)
 
@@ -219,7 +223,10 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     cell_log.CellReply: Sender.is_cell_holder,
     cell_log.CellLogRequest: Sender.is_cell_holder,
     cell_log.CellLogReply: Sender.is_cell_holder,
+    dispersal.EvidenceRequest: Sender.is_holder_of_named_voter,
+    dispersal.EvidenceReply: Sender.is_server,
     dispersal.Admission: Sender.is_cell_leader,
+    dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,
     dispersal.CellView: Sender.is_cell_leader,
     dispersal.CarryRequest: Sender.is_cell_leader,
@@ -242,4 +249,5 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     tallying.RestoreRequest: Sender.is_custodian,
     tallying.TaskRequest: Sender.is_consumer_or_reader,
     tallying.TaskResult: Sender.is_executor,
+    tallying.TaskRefusal: Sender.is_executor,
 }

@@ -65,6 +65,9 @@ class InvariantChecker:
         ready_height = self._starts[process.index].ready_height
         return ready_height is not None and ready_height < height
 
+    def get_admitted_id(self, height: int, voter: int) -> VoteId | None:
+        return self._admissions.get(height, {}).get(voter)
+
     def check_admission(self, height: int, voter: int, vote_id: VoteId) -> None:
         """Check a vote that a leader or the voter itself calls admitted."""
         admissions = self._admissions.setdefault(height, {})
@@ -120,8 +123,7 @@ class InvariantChecker:
                 detail = f"the intermittent peer {process.index} writes to {table.name} {height}"
                 raise ViolationError("role", detail)
             if table is Table.CLOSED_SET:
-                checksum = compute_closed_set_checksum(decode_value(row, Admissions))
-                self._check_checksum(height, int.from_bytes(name), checksum)
+                self._check_stored_set(height, int.from_bytes(name), decode_value(row, Admissions))
 
     def _check_cell_reply(self, process: Process, message: CellReply) -> None:
         self._check_reply_is_durable(message.height, CELL_LOG, message.reply)
@@ -171,8 +173,15 @@ class InvariantChecker:
 
     def _check_closed_set_reply(self, process: Process, reply: ClosedSetReply) -> None:
         if reply.closed_set is not None:
-            checksum = compute_closed_set_checksum(reply.closed_set)
-            self._check_checksum(reply.subject_height, reply.cell_index, checksum)
+            self._check_stored_set(reply.subject_height, reply.cell_index, reply.closed_set)
+
+    def _check_stored_set(self, height: int, cell_index: int, closed_set: Admissions) -> None:
+        """The closed set of an old round may lack the voters that have been removed."""
+        if self._chain.get_epoch(height).round_number < len(self._chain.finals):
+            removed = self._chain.epoch.registry.removed
+            _, committed = self._ledger.heights[height].closed_sets[cell_index]
+            closed_set = {v: item for v, item in committed.items() if v in removed} | closed_set
+        self._check_checksum(height, cell_index, compute_closed_set_checksum(closed_set))
 
     def _check_checksum(self, height: int, cell_index: int, checksum: int) -> None:
         """Check a closed set that a peer calls committed."""

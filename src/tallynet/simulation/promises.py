@@ -145,10 +145,14 @@ class PromiseChecker:
             return False
         if round_number <= last_final_round:
             is_counted = self.rounds[round_number].counted.get(peer) == vote_id
-            return state is not VoteState.CATCHING_UP and not is_counted
+            return not (state is VoteState.CATCHING_UP or is_counted)
+        # A pending vector is refused only for one that an earlier process has had admitted.
         submission = submissions.get((peer, vote_id))
         is_taken = submission is not None and submission.start_count == process.start_count
-        return state is not VoteState.ROUND_CLOSED and not is_taken
+        is_displaced = process.peer.requests.get_status().vote == "admitted" and (
+            self._invariants.get_admitted_id(self._chain.observe_process(process), peer) != vote_id
+        )
+        return state is not VoteState.ROUND_CLOSED and (is_displaced or not is_taken)
 
     def _check_decision(self, decision: Decision) -> None:
         if not isinstance(final := decision.outcome, Final):

@@ -12,10 +12,14 @@ class SavedVote(Struct, frozen=True, array_like=True):
     digest: bytes
     height: int  # whose layout gave the number of slices
     slices: list[bytes]
-    # Vectors that were saved for this round before this one replaced them.
-    replaced_ids: tuple[VoteId, ...] = ()
 
 
 def read_saved_vote(disk: Disk, round_number: int) -> SavedVote | None:
     row = disk.read_row(Key(Table.VOTE, round_number))
     return None if row is None else decode_value(row, SavedVote)
+
+
+def find_admitted_attempt(disk: Disk, heights: range, vote_id: VoteId) -> int:
+    """Return the last attempt that admitted `vote_id`, or 0. `heights` starts at attempt 1."""
+    admitted = (h for h in reversed(heights) if disk.read_row(Key(Table.ADMISSION, h)) == vote_id)
+    return next((height - heights.start + 1 for height in admitted), 0)

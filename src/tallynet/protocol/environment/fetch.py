@@ -28,7 +28,9 @@ class Fetch:
         self._build_request = build_request
         self._retries = detector.create_retries()
         self._refused = {self._index}
-        self.silent_sources: PeerSet | None = None  # those without an answer at the last failure
+        self._responders = {self._index}  # of all passes
+        self.silent_sources: PeerSet | None = None  # set by a failure: those that never answered
+        self.failure_count = 0  # the first failure can be due to stale suspicions
         self._resume_time = self._expiry = self._clock.now
 
     @property
@@ -41,6 +43,7 @@ class Fetch:
 
     def handle_refusal(self, peer: int) -> None:
         self._refused.add(peer)
+        self._responders.add(peer)
         self.send_request()
 
     def send_request(self) -> None:
@@ -50,7 +53,9 @@ class Fetch:
             return
         sources = (peer for peer in self._iterate_sources() if peer not in self._refused)
         if (source := self._detector.select_peer(sources)) is None:
-            self.silent_sources = PeerSet.from_indices(set(self._iterate_sources()) - self._refused)
+            silent_sources = set(self._iterate_sources()) - self._responders
+            self.silent_sources = PeerSet.from_indices(silent_sources)
+            self.failure_count += 1
             self._refused = {self._index}
             self._resume_time = self._clock.now + self._timing.retry_delay_seconds
             self._clock.schedule_tick()

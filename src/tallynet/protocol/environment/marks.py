@@ -41,6 +41,8 @@ class Mark(enum.Enum):
     TASK_SUBSTITUTED = enum.auto()
     VOTE_REBUILT = enum.auto()
     RESTORE_REFUSED = enum.auto()
+    TASK_REFUSED = enum.auto()
+    SEARCH_INCONCLUSIVE = enum.auto()
     VOTE_LOST = enum.auto()
     VOTE_CARRIED = enum.auto()
     ABORTED_FOR_CELL = enum.auto()

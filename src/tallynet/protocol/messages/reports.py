@@ -52,6 +52,7 @@ class InputLost(AttemptMessage, tag=26):
     level: Natural  # 0 from the peer that has noticed it to itself
     cell_index: PeerIndex
     voter: PeerIndex | None = None
+    silent_sources: PeerSet = NO_PEERS  # may have it, but have not answered the sender
 
 
 class RouteRefused(AttemptMessage, tag=33):

@@ -34,6 +34,12 @@ class TaskResult(TallyMessage, tag=43):
     digest: bytes = b""
 
 
+class TaskRefusal(TallyMessage, tag=61):
+    """Answers a `TaskRequest`: the sender reaches no source of an input, but others may."""
+
+    edge: Edge
+
+
 class RestoreRequest(TallyMessage, tag=44):
     """Asks for one fragment, which the receiver recreates from the whole vote."""
 
@@ -44,15 +50,15 @@ class RestoreRequest(TallyMessage, tag=44):
 
 
 class FragmentsRequest(TallyMessage, tag=46):
-    """Asks for the fragments that the receiver has stored; of any vector if `vote_id` is None."""
+    """Asks for the fragments that the receiver has stored."""
 
     voter: PeerIndex
-    vote_id: VoteId | None
+    vote_id: VoteId
 
 
 class FragmentsReply(TallyMessage, tag=47):
     voter: PeerIndex
     fragments: list[Fragment]
     # It answers a `RestoreRequest`. Without a fragment, it refuses: the sender reaches too few
-    # holders to rebuild any vote.
+    # holders to rebuild this vote.
     is_restored: bool = False

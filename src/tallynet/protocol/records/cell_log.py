@@ -82,6 +82,14 @@ def compute_log_hash(entries: tuple[bytes, ...]) -> bytes:
     return compute_entry_hash(encode_value(entries))
 
 
+def count_exclusive_holders(holder_count: int) -> int:
+    """Return how many holders must know an admitted vote to exclude its voter's other vectors.
+
+    A vector that no log admits is carried over only if more than the rest store it alone.
+    """
+    return holder_count - holder_count // 3
+
+
 def get_vote_id(vote_digest: bytes) -> VoteId:
     return vote_digest[:8]
 

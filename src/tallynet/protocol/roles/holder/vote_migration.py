@@ -1,15 +1,35 @@
 """Rebuilds an absent voter's vote from the aborted attempts, and disperses it in this one."""
 
+from dataclasses import dataclass
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import CarryReply, CarryRequest
-from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.messages.dispersal import (
+    CarryReply,
+    CarryRequest,
+    EvidenceReply,
+    EvidenceRequest,
+)
+from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.roles.holder.vote_search import VoteSearch
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.tallying.height_states import HeightStates
+
+
+@dataclass
+class _Job:
+    search: VoteSearch
+    requester: int
+    unreachable: PeerSet  # according to the requester
+    vote_id: VoteId | None = None  # set when the search has ended
+    heights: list[int] | None = None  # at which that vector may yet be rebuilt
+    silent_sources: PeerSet = NO_PEERS
 
 
 class VoteMigration:
@@ -22,6 +42,7 @@ class VoteMigration:
         height_states: HeightStates,
         disperser: Disperser,
     ) -> None:
+        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._detector = detector
@@ -29,45 +50,76 @@ class VoteMigration:
         self._cell = cell
         self._height_states = height_states
         self._disperser = disperser
-        self._requesters: dict[int, int] = {}  # by voter
+        self._jobs: dict[int, _Job] = {}  # by voter
         self._carried: Admissions = {}
+        self._layouts: dict[int, Layout] = {}  # by aborted height, newest first
 
     def handle_request(self, sender: int, request: CarryRequest) -> None:
-        if request.voter not in self._cell.voters:
-            raise RemoteProtocolError(f"peer {request.voter} is not in cell {self._cell.index}")
-        self._detector.adopt_suspicions(request.unreachable)
-        self._requesters[request.voter] = sender
-        self.check_timeouts()
+        if (voter := request.voter) not in self._cell.voters:
+            raise RemoteProtocolError(f"peer {voter} is not in cell {self._cell.index}")
+        if voter in self._jobs:
+            self._jobs[voter].requester, self._jobs[voter].unreachable = sender, request.unreachable
+        else:
+            self._jobs[voter] = _Job(self._start_search(voter), sender, request.unreachable)
+        self._advance_job(voter)
+
+    def handle_evidence(self, sender: int, reply: EvidenceReply) -> None:
+        if (job := self._jobs.get(reply.voter)) is not None and job.heights is None:
+            job.search.handle_reply(sender, reply)
+            self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
-        for voter, requester in list(self._requesters.items()):
-            if voter in self._carried or self._search_vote(voter):
-                del self._requesters[voter]
-                reply = CarryReply(self._epoch.height, voter, self._carried.get(voter))
-                self._outbox.send_message(requester, reply)
-            else:
-                self._clock.schedule_tick()
+        for voter in list(self._jobs):
+            self._advance_job(voter)
 
-    def _search_vote(self, voter: int) -> bool:
-        """Look through the aborted attempts, newest first. Return whether the search has ended."""
-        reconstructions = []
-        for aborted_height in reversed(self._epoch.aborted_heights):
-            height_state = self._height_states.get_state(aborted_height)
+    def _start_search(self, voter: int) -> VoteSearch:
+        epoch = self._epoch
+        self._layouts = self._layouts or {
+            height: self._height_states.get_store(height).epoch.layout
+            for height in reversed(epoch.aborted_heights)
+        }
+        cells = {h: cell for h, item in self._layouts.items() if (cell := item.get_cell(voter))}
+        request = EvidenceRequest(epoch.height, voter)
+        return VoteSearch(self._environment, self._detector, request, cells, epoch.registry.indices)
+
+    def _advance_job(self, voter: int) -> None:
+        job = self._jobs[voter]
+        if voter in self._carried or (self._select_vector(job) and self._rebuild_vote(voter, job)):
+            del self._jobs[voter]
+            vote_id = self._carried.get(voter)
+            reply = CarryReply(self._epoch.height, voter, vote_id, job.silent_sources)
+            self._outbox.send_message(job.requester, reply)
+        else:
+            self._clock.schedule_tick()
+
+    def _select_vector(self, job: _Job) -> bool:
+        """Return whether the search has ended. An inconclusive one selects no vector."""
+        if job.heights is None and not job.search.request_evidence():
+            job.silent_sources = job.search.find_silent_sources()
+            if is_absence_proven(
+                job.silent_sources, self._epoch.registry.indices - job.unreachable
+            ):
+                job.vote_id = job.search.select_vector()
+            job.heights = [] if job.vote_id is None else job.search.list_heights(job.vote_id)
+        return job.heights is not None
+
+    def _rebuild_vote(self, voter: int, job: _Job) -> bool:
+        """Return whether the vote is dispersed, or has failed to be rebuilt at each height."""
+        while job.heights and job.vote_id is not None:
+            height_state = self._height_states.get_state(job.heights[0])
             assert height_state is not None  # it has the codec of the current round
-            if voter not in height_state.epoch.registry.members:
-                continue
-            reconstructions.append(height_state.reconstruction)
-            rebuild = height_state.reconstruction.rebuild_vote(voter, vote_id=None)
-            if rebuild.vote is not None:
-                vote_id, slices = rebuild.vote
-                vector = height_state.codec.decode_slices(slices)
-                slices = height_state.codec.encode_slices(vector, self._cell.slice_count)
-                self._disperser.disperse_vote(voter, vote_id, slices)
-                self._outbox.count_mark(Mark.VOTE_CARRIED)
-                self._carried[voter] = vote_id
-                return True
-            if not rebuild.has_failed:
+            rebuild = height_state.reconstruction.rebuild_vote(voter, job.vote_id)
+            if rebuild.vote is None and rebuild.silent_sources is None:
                 return False
-        for reconstruction in reconstructions:  # a later request starts over
-            reconstruction.discard_search(voter)
+            height_state.reconstruction.discard_rebuild(rebuild)  # a later request starts over
+            if rebuild.vote is not None:
+                vector = height_state.codec.decode_slices(rebuild.vote[1])
+                slices = height_state.codec.encode_slices(vector, self._cell.slice_count)
+                self._disperser.disperse_vote(voter, job.vote_id, slices)
+                self._outbox.count_mark(Mark.VOTE_CARRIED)
+                self._carried[voter] = job.vote_id
+                break
+            assert rebuild.silent_sources is not None
+            job.silent_sources |= rebuild.silent_sources & self._epoch.registry.indices
+            del job.heights[0]
         return True

@@ -23,6 +23,7 @@ from tallynet.protocol.messages.dispersal import (
     ReceiptRequest,
     Receipts,
     RoundStatus,
+    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.messages.reports import (
@@ -36,6 +37,7 @@ from tallynet.protocol.records.cell_log import (
     CellEntry,
     VoteId,
     compute_closed_set_checksum,
+    count_exclusive_holders,
 )
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -91,6 +93,7 @@ class CellLeader:
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
         self._uplinks: Uplinks = {}
+        self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
         self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
@@ -125,10 +128,13 @@ class CellLeader:
             return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
-        is_repeated = sender in self._tracker.announced
-        if not self._list_pending_voters():
-            self._batch_time = self._clock.now
-        self._tracker.add_announcement(sender, request.vote_id, announcer=sender)
+        is_repeated = sender in self._tracker.announced or sender in self._claims
+        if request.is_slot_unknown:
+            self._claims[sender] = request.vote_id
+            self._answer_claims()
+        else:
+            self._claims.pop(sender, None)
+            self._add_announcement(sender, request.vote_id)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
         self._take_role()
@@ -150,6 +156,7 @@ class CellLeader:
 
     def handle_log_reply(self, sender: int, reply: CellReply) -> None:
         self._log.handle_reply(sender, reply)
+        self._answer_claims()
         self._propose_entry()
 
     def handle_view(self, sender: int, absent: PeerSet) -> None:
@@ -219,11 +226,30 @@ class CellLeader:
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
-            self._migrations.request_votes(proposed.admissions)
+            self._migrations.request_votes(proposed.admissions, self._claims)
+            self._answer_claims()
             self._propose_entry()
             self._start_next_batch()
         elif self._stage is ClosingStage.OPEN:  # phase 1 is slow on new connections
-            self._migrations.request_votes(self._log.read_accepted_admissions())
+            self._migrations.request_votes(self._log.read_accepted_admissions(), self._claims)
+
+    def _add_announcement(self, voter: int, vote_id: VoteId) -> None:
+        if not self._list_pending_voters():
+            self._batch_time = self._clock.now
+        self._tracker.add_announcement(voter, vote_id, announcer=voter)
+
+    def _answer_claims(self) -> None:
+        """Let a voter upload if no vector that it has forgotten is admitted or being carried."""
+        proposed = self._log.proposed
+        if proposed is None or not self._claims or self._log.is_blocked:
+            return
+        for voter, vote_id in list(self._claims.items()):
+            if voter in proposed.admissions or proposed.is_closed:
+                del self._claims[voter]  # the commit, or its next request, answers it
+            elif self._migrations.is_slot_free(voter) and voter not in self._tracker.durable:
+                del self._claims[voter]
+                self._add_announcement(voter, vote_id)
+                self._outbox.send_message(voter, SlotFree(self._epoch.height))
 
     def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
@@ -330,7 +356,13 @@ class CellLeader:
 
     def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
         is_backup = not self._requests.is_first_reachable
-        self._outbox.send_message(voter, Admission(self._epoch.height, vote_id, is_backup))
+        informed = self._log.find_committed_holders()
+        if vote_id is not None:
+            informed |= self._tracker.find_holders({voter: vote_id})
+        is_exclusive = len(informed) >= count_exclusive_holders(len(self._cell.holders))
+        is_exclusive &= not self._migrations.may_hide_vote(voter)
+        admission = Admission(self._epoch.height, vote_id, is_backup, is_exclusive)
+        self._outbox.send_message(voter, admission)
 
     def _send_report(self) -> None:
         """Report to the proposer and, past each blocked one, to a backup."""

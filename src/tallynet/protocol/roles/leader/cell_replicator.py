@@ -75,6 +75,11 @@ class CellReplicator:
         """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
         return CellState(self._acceptor.state.log.entries).admissions
 
+    def find_committed_holders(self) -> PeerSet:
+        """Return the holders that are known to have every committed entry."""
+        length = max(1, self._applied_length)
+        return PeerSet.from_indices(h for h, n in self._lengths.items() if n >= length)
+
     def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
         """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
         leader = self._leader

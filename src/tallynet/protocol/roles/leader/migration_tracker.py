@@ -2,14 +2,24 @@
 
 A running voter submits its vote again by itself. For each other voter, the cell leader asks a
 holder to rebuild the vote from the fragments of the aborted attempts and to disperse it anew.
+
+A search that fails names the old holders that were silent. While one of them is available, the
+search is inconclusive: the cell stays open, and the next holder searches. It is repeated for as
+long as any is silent, at once when one returns.
 """
 
 import itertools
 import math
+from collections import defaultdict
+from collections.abc import Container
+from dataclasses import dataclass, field
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.absence import is_absence_proven, is_source_silent
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import CarryReply, CarryRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
@@ -17,6 +27,20 @@ from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 
 # Failed searches are repeated whenever the number of reachable peers has grown by this share.
 RETURNED_PERCENT = 2
+# An old holder that has failed since the abort counts as unreachable once the leader and this many
+# holders of the cell, or all that it reaches, have missed it.
+WITNESS_COUNT = 3
+
+
+@dataclass
+class _Failure:
+    """The last failed search for one voter."""
+
+    silent_sources: PeerSet = NO_PEERS
+    excused: PeerSet = NO_PEERS  # the sources that its request called unreachable
+    repeat_time: float = -math.inf
+    delay: float = 0.0
+    searchers: set[int] = field(default_factory=set)  # the next search is by another holder
 
 
 class MigrationTracker:
@@ -28,6 +52,7 @@ class MigrationTracker:
         cell: Cell,
         tracker: DispersalTracker,
     ) -> None:
+        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
@@ -36,62 +61,166 @@ class MigrationTracker:
         self._cell = cell
         self._tracker = tracker
         self._retries = detector.create_retries()
-        self._start_time = math.inf
+        self._start_time = math.inf  # of the searches, or their last result
         self._resubmission_deadline = self._clock.now + self._timing.resubmission_timeout_seconds
-        # When it was found that no earlier attempt has a vote that can be rebuilt, by voter.
-        self._without_vote: dict[int, float] = {}
+        self._failures: dict[int, _Failure] = {}  # by voter
+        self._requests: dict[int, PeerSet] = {}  # by voter: `unreachable` of the open request
+        self._concluded: set[int] = set()  # the voters whose search has had a definite result
+        self._unproven: set[int] = set()  # those whose last search had silent sources
+        # By old holder: the searchers that have missed it, and when the first one did.
+        self._witnesses: defaultdict[int, set[int]] = defaultdict(set)
+        self._silence_times: dict[int, float] = {}
+        self._unreachable = epoch.layout.absent  # among the old holders
         self._reachable_count = 0  # of the fleet: the lowest since the searches were last repeated
 
     def is_pending(self, admitted: Admissions) -> bool:
         """Return whether closing the cell now could drop a vote of an earlier attempt."""
-        return (
-            self._epoch.attempt > 1
-            and self._clock.now < self._start_time + self._timing.carry_timeout_seconds
-            and any(v not in admitted and v not in self._without_vote for v in self._cell.voters)
+        return self._is_in_progress and any(
+            voter not in admitted and not self._is_vote_absent(voter) for voter in self._cell.voters
         )
+
+    def is_slot_free(self, voter: int) -> bool:
+        """Return whether no vector of `voter` is expected from an earlier attempt."""
+        return not self._is_in_progress or self._is_vote_absent(voter)
+
+    def may_hide_vote(self, voter: int) -> bool:
+        """Return whether a silent holder can have a vector of `voter` that no search has found."""
+        return voter in self._unproven
 
     def repeat_old_searches(self) -> None:
         """Call this before the cell closes: holders may have returned since a search failed."""
-        oldest_time = self._clock.now - self._timing.retry_delay_seconds
-        self._without_vote = {v: t for v, t in self._without_vote.items() if t >= oldest_time}
-        self._start_time, self._retries = math.inf, self._detector.create_retries()
+        self._repeat_searches(self._epoch.registry.indices)
+        self._start_time = math.inf
 
     def handle_reachable_count(self, count: int) -> None:
         """Search again once peers have returned: the round may need those votes for its quorum."""
-        if self._without_vote and 100 * count > (100 + RETURNED_PERCENT) * self._reachable_count:
-            self._without_vote, self._retries = {}, self._detector.create_retries()
+        if self._failures and 100 * count > (100 + RETURNED_PERCENT) * self._reachable_count:
+            self._repeat_searches(self._epoch.registry.indices)
             self._reachable_count = count
         self._reachable_count = min(self._reachable_count or count, count)
 
-    def request_votes(self, admitted: Admissions) -> None:
+    def request_votes(self, admitted: Admissions, claimants: Container[int]) -> None:
+        """`claimants` are running, but wait for the search before they submit a vector."""
         if self._epoch.attempt == 1:
             return
-        detector = self._detector
-        self._start_time = min(self._start_time, self._clock.now)
-        has_waited = self._clock.now >= self._resubmission_deadline
+        detector, now = self._detector, self._clock.now
+        self._start_time = min(self._start_time, now)
+        self._failures = {v: item for v, item in self._failures.items() if v not in admitted}
+        self._watch_silent_sources()
+        has_waited = now >= self._resubmission_deadline
         reachable = self._epoch.layout.reachable
         for voter in self._cell.voters:
-            if voter in admitted or voter in self._without_vote:
+            failure = self._failures.get(voter)
+            if voter in admitted or (failure is not None and now < failure.repeat_time):
                 continue
             if (announcement := self._tracker.announced.get(voter)) is not None:
                 if detector.watch_peer(announcement[1]):
                     continue
-            elif detector.watch_peer(voter) and voter in reachable and not has_waited:
+            elif voter not in claimants and (
+                detector.watch_peer(voter) and voter in reachable and not has_waited
+            ):
                 continue
-            # A voter comes last: it answers requests for its own vote only from its disk.
-            others = (peer for peer in self._cell.iterate_holders(voter) if peer != voter)
-            itself = [voter] if voter in self._cell.rule.members else []
-            holder = detector.select_peer(itertools.chain(others, itself))
-            if holder is not None and self._retries.should_transmit(voter, holder):
-                request = CarryRequest(self._epoch.height, voter, self._epoch.layout.absent)
-                self._outbox.send_message(holder, request)
+            self._request_vote(voter, set() if failure is None else failure.searchers)
 
     def handle_reply(self, sender: int, reply: CarryReply) -> None:
-        if self._epoch.attempt == 1 or reply.voter not in self._cell.voters:
+        if self._epoch.attempt == 1 or (voter := reply.voter) not in self._cell.voters:
             return
-        if reply.vote_id is None:
-            self._without_vote[reply.voter] = self._clock.now
+        excused = self._requests.pop(voter, None)
+        if reply.vote_id is not None:
+            self._failures.pop(voter, None)
+            self._record_result(voter)
+            announcement = self._tracker.announced.get(voter)
+            if announcement is None or announcement[1] in self._detector.suspected:
+                self._tracker.add_announcement(voter, reply.vote_id, announcer=sender)
+        elif excused is not None or not reply.silent_sources:
+            silent_sources = reply.silent_sources & self._epoch.registry.indices
+            self._record_failure(sender, voter, silent_sources, excused or NO_PEERS)
+
+    @property
+    def _is_in_progress(self) -> bool:
+        deadline = self._start_time + self._timing.carry_timeout_seconds
+        return self._epoch.attempt > 1 and self._clock.now < deadline
+
+    def _is_vote_absent(self, voter: int) -> bool:
+        if (failure := self._failures.get(voter)) is None:
+            return False
+        available = failure.silent_sources - (failure.excused & self._unreachable)
+        is_void = failure.repeat_time == -math.inf
+        return not is_void and is_absence_proven(failure.silent_sources, available)
+
+    def _request_vote(self, voter: int, searchers: set[int]) -> None:
+        # A voter comes last: it answers requests for its own vote only from its disk.
+        others = (peer for peer in self._cell.iterate_holders(voter) if peer != voter)
+        itself = [voter] if voter in self._cell.rule.members else []
+        holders = (peer for peer in itertools.chain(others, itself) if peer not in searchers)
+        if (holder := self._detector.select_peer(holders)) is None:
+            searchers.clear()
             return
-        announcement = self._tracker.announced.get(reply.voter)
-        if announcement is None or announcement[1] in self._detector.suspected:
-            self._tracker.add_announcement(reply.voter, reply.vote_id, announcer=sender)
+        failure_time = self._failures[voter].repeat_time if voter in self._failures else None
+        if self._retries.should_transmit((voter, failure_time), holder):
+            unreachable = self._unreachable
+            self._requests[voter] = self._requests.get(voter, unreachable) & unreachable
+            self._outbox.send_message(holder, CarryRequest(self._epoch.height, voter, unreachable))
+
+    def _record_failure(
+        self, searcher: int, voter: int, silent_sources: PeerSet, excused: PeerSet
+    ) -> None:
+        now, failure = self._clock.now, self._failures.setdefault(voter, _Failure())
+        failure.silent_sources, failure.excused = silent_sources, excused
+        failure.searchers.add(searcher)
+        self._unproven.add(voter)
+        for peer in silent_sources:
+            self._witnesses[peer].add(searcher)
+            if peer not in self._silence_times:  # it may have returned since the abort
+                self._silence_times[peer] = now
+                self._unreachable -= PeerSet.from_indices([peer])
+        failure.delay = max(2 * failure.delay, self._timing.tick_interval_seconds)
+        failure.repeat_time = now + failure.delay if silent_sources else math.inf
+        if not silent_sources:
+            self._record_result(voter)
+        elif not self._is_vote_absent(voter):
+            self._outbox.count_mark(Mark.SEARCH_INCONCLUSIVE)
+            if self._is_in_progress:
+                delay = min(failure.delay, self._timing.retry_delay_seconds)
+                failure.repeat_time = now + delay
+        self._clock.schedule_check(now)
+
+    def _record_result(self, voter: int) -> None:
+        """A carry-over that advances does not time out, however many votes it has."""
+        self._unproven.discard(voter)
+        if voter not in self._concluded:
+            self._concluded.add(voter)
+            self._start_time = max(self._start_time, self._clock.now)
+
+    def _watch_silent_sources(self) -> None:
+        """Update `_unreachable`, and repeat the searches that a change concerns."""
+        sources, detector, previous = NO_PEERS, self._detector, self._unreachable
+        for silent_sources in {failure.silent_sources for failure in self._failures.values()}:
+            sources |= silent_sources
+        holder_count = len(self._cell.rule.members - detector.suspected)
+        timeout = self._timing.predecessor_timeout_seconds
+        unreachable = PeerSet.from_indices(
+            peer
+            for peer in sources
+            if is_source_silent(
+                self._environment, detector, peer, self._silence_times[peer], timeout
+            )
+            and (
+                peer in self._epoch.layout.absent
+                or len(self._witnesses[peer]) >= min(WITNESS_COUNT, holder_count)
+            )
+        )
+        self._unreachable = (previous - sources) | unreachable
+        returned = (previous & sources) - detector.suspected
+        for peer in returned:
+            self._witnesses[peer].clear()
+        if changed := returned | (unreachable - previous - self._epoch.layout.absent):
+            self._repeat_searches(changed)
+
+    def _repeat_searches(self, sources: PeerSet) -> None:
+        """Void the failed searches for which one of `sources` was silent."""
+        for failure in self._failures.values():
+            if failure.silent_sources & sources:
+                failure.repeat_time, failure.delay = -math.inf, 0.0
+                self._start_time = max(self._start_time, self._clock.now)
+        self._retries = self._detector.create_retries()

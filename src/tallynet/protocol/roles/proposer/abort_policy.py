@@ -50,6 +50,7 @@ class AbortPolicy:
             or self.is_waiting
             or bool(self._changes)
             or self._prover.has_untolerated_peers
+            or self._supervisor.losses.needs_poll
             or self._supervisor.find_abort_cause() is not None
         )
 
@@ -76,7 +77,7 @@ class AbortPolicy:
             timeout = self._timing.cell_abort_timeout_seconds
         is_due = self._is_stable(fleet.reachable, timeout)
         if cause[0] is Mark.ABORTED_FOR_LOST_VOTE:  # a report outlasts a loss that a heal has ended
-            is_due &= self._supervisor.loss_time >= self._stable_time + timeout
+            is_due &= self._supervisor.losses.find_proven_loss()[0] >= self._stable_time + timeout
         if is_due:
             self._outbox.count_mark(cause[0])
             return Abort(cause[1])

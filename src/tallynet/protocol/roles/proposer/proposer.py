@@ -180,6 +180,7 @@ class Proposer:
         # The peers that a heal brings back may have promised a higher ballot.
         if poll_age >= self._timing.retry_delay_seconds:
             is_due |= self.supervisor.returned_count >= self._mass_count
+            is_due |= self.supervisor.losses.needs_poll
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
@@ -261,6 +262,8 @@ class Proposer:
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.supervisor.record_poll(has_quorum=True)
         self._is_poll_complete = is_complete
+        if is_complete:
+            self.supervisor.losses.record_complete_poll(responders.members)
         self._prover.handle_poll_quorum(responders, is_complete)
         self._clock.schedule_check(self._clock.now)
 

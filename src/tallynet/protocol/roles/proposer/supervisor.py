@@ -14,13 +14,13 @@ from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
     ClosingStage,
-    InputLost,
 )
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.progress import Progress, describe_missing_quorum
 from tallynet.protocol.records.uplinks import Uplinks
+from tallynet.protocol.roles.proposer.loss_reports import LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 from tallynet.protocol.services.routing.cell_reports import merge_reports
@@ -79,7 +79,7 @@ class Supervisor:
         self._start_times = dict.fromkeys(Phase, math.inf)
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
-        self._loss = ("", -math.inf)  # what the tally lacks, and when that was last reported
+        self.losses = LossReports(environment, registry.acceptors)
         self._progress_time = self._sharing_time = -math.inf
         self._poll_time = math.inf  # since when polls find a quorum that the reports deny
 
@@ -132,11 +132,6 @@ class Supervisor:
         return self._clock.now > deadline and not self._is_quorum_stable
 
     @property
-    def loss_time(self) -> float:
-        """When a vote or a closed set was last reported as lost."""
-        return self._loss[1]
-
-    @property
     def returned_count(self) -> int:
         return len(self._report.returned)
 
@@ -168,12 +163,6 @@ class Supervisor:
             unreachable=report.unreachable | (voters & self._epoch.registry.acceptors),
             blocked_cells=report.blocked_cells | cells,
         )
-
-    def handle_loss(self, message: InputLost) -> None:
-        reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
-        if message.voter is None:
-            reason = f"no reachable peer has the closed set of cell {message.cell_index}"
-        self._loss = (reason, self._clock.now)
 
     def check_timeouts(self) -> None:
         if not self.is_voting:
@@ -211,9 +200,8 @@ class Supervisor:
         if blocked_cells := self.blocked_cells:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
             return Mark.ABORTED_FOR_CELL, reason
-        reason, report_time = self._loss
-        if now < report_time + timing.loss_report_lifetime_seconds:
-            return Mark.ABORTED_FOR_LOST_VOTE, reason
+        if (loss := self.losses.find_proven_loss()[1]) is not None:
+            return Mark.ABORTED_FOR_LOST_VOTE, loss
         if now > self._start_times[Phase.TALLYING] + timing.tally_timeout_seconds:
             seconds = timing.tally_timeout_seconds
             reason = f"the tally has not finished {seconds:g} s after the last Close"
@@ -234,7 +222,7 @@ class Supervisor:
         A side of a partition that cannot decide recomputes nothing: after the heal, the owners
         still have their outputs. See journal/failure-detection.md.
         """
-        now, unreachable = self._clock.now, self.unreachable
+        now, unreachable = self._clock.now, self.unreachable - self.losses.refuted
         # If a peer of the layout is gone, some output will probably never be pushed. One that has
         # just fallen silent is found only by the requests.
         delay = min(self._detector.hedge_timeout_seconds, self._timing.pull_delay_seconds)

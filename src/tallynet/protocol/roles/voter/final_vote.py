@@ -1,5 +1,6 @@
 """Answers a client that submits a vote for a round that is already final."""
 
+from tallynet.protocol.chain.saved_vote import find_admitted_attempt
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import get_vote_id
@@ -12,14 +13,22 @@ def check_final_vote(
     voter: int, vote: Vote, decision: Decision, final: Final, disk: Disk, states: HeightStates
 ) -> VoteResult:
     """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
+    vote_id = get_vote_id(vote.digest)
+    aborted_heights = range(decision.height - decision.attempt + 1, decision.height)
+    earlier_attempt = find_admitted_attempt(disk, aborted_heights, vote_id)
+    # An acknowledgement stays true after an abort: the record lists its attempt as aborted.
+    earlier = VoteResult(VoteState.ACKNOWLEDGED, earlier_attempt) if earlier_attempt else None
     if voter not in final.participants:
-        return VoteResult(VoteState.ROUND_CLOSED)
+        return earlier or VoteResult(VoteState.ROUND_CLOSED)
     if (counted_id := disk.read_row(key := Key(Table.ADMISSION, decision.height))) is None:
         store = states.get_store(decision.height)
-        if (closed_set := store.fetch_closed_set(store.get_voter_cell(voter))) is None:
-            return VoteResult(VoteState.PENDING)
+        cell = store.get_voter_cell(voter)
+        if (closed_set := store.fetch_closed_set(cell)) is None:
+            if store.has_search_ended(cell):
+                return earlier or VoteResult(VoteState.PENDING)
+            return VoteResult(VoteState.PENDING, earlier_attempt)
         disk.write_row(key, counted_id := closed_set[voter])
         disk.request_sync()
-    if counted_id == get_vote_id(vote.digest):
+    if counted_id == vote_id:
         return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
-    return VoteResult(VoteState.ALREADY_VOTED)
+    return earlier or VoteResult(VoteState.ALREADY_VOTED)

@@ -1,4 +1,8 @@
-"""Gets this peer's vote admitted to one attempt."""
+"""Gets this peer's vote admitted to one attempt.
+
+A process that started during the round may have an old or empty disk, and so have forgotten a
+vector that was acknowledged. It uploads only once its cell's leader has found its slot free.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,7 +12,11 @@ from typing import Literal
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.chain.saved_vote import SavedVote, read_saved_vote
+from tallynet.protocol.chain.saved_vote import (
+    SavedVote,
+    find_admitted_attempt,
+    read_saved_vote,
+)
 from tallynet.protocol.chain.vote_slices import decode_vote
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -19,6 +27,7 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
     DispersalRequest,
+    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -63,6 +72,9 @@ class Voter:
         self._get_measured_uplink = get_measured_uplink
         self._retries = detector.create_retries()
         self._is_answered = False
+        self._is_admission_synced = False
+        self._is_exclusive = False  # whether no other vector than the admitted one can be counted
+        self._is_slot_free = False  # according to the cell's leader
         # The leader that answered last, its session, and until when it is not asked again.
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
@@ -70,7 +82,11 @@ class Voter:
         self._active_leaders = NO_PEERS  # those that have reported the round's progress
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
-        self._saved = read_saved_vote(disk, epoch.round_number)
+        self._saved = saved = read_saved_vote(disk, epoch.round_number)
+        if saved is not None and saved.height != epoch.height:
+            admitted_id = disk.read_row(Key(Table.ADMISSION, saved.height))
+            if admitted_id not in (None, get_vote_id(saved.digest)):
+                self._saved = None  # it was displaced, and so may have been refused
         # A vote of this height was sent before a restart. The leader asks if fragments are missing.
         self._should_disperse = self._saved is None or self._saved.height != epoch.height
         if self._saved is not None:
@@ -100,24 +116,38 @@ class Voter:
         if self.admitted_id == vote_id and vote.digest != self._saved.digest:
             # It was sent before the disk was lost. Only a saved vote is resubmitted after an abort.
             self._save_vote(vote)
-        if self.admitted_id == vote_id and self._synced_digest == vote.digest:
+        is_synced = self._is_admission_synced and self._synced_digest == vote.digest
+        if self.admitted_id == vote_id and is_synced:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
-        # A vote that was ever saved stays pending even if another vector is admitted: after an
-        # abort, it may still be counted.
-        is_saved = vote.digest == self._saved.digest or vote_id in self._saved.replaced_ids
-        return VoteResult(VoteState.PENDING if is_saved else self._classify_other_vector())
+        is_displaced = self._is_admission_synced and self.admitted_id != vote_id
+        if vote.digest != self._saved.digest or is_displaced:
+            return VoteResult(self._classify_other_vector())
+        return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote_id))
+
+    @property
+    def _is_fresh(self) -> bool:
+        """Whether this process has sent every vector that this peer has sent in the round."""
+        status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
+        return status is AcceptorStatus.FRESH
+
+    def _may_upload(self, vote_id: VoteId) -> bool:
+        return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(vote_id))
+
+    def _find_earlier_attempt(self, vote_id: VoteId) -> int:
+        return find_admitted_attempt(self._disk, self._epoch.aborted_heights, vote_id)
 
     def _classify_other_vector(self) -> VoteState:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
-        status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
-        if status is AcceptorStatus.WIPED:
-            return VoteState.PENDING
-        # If this attempt is aborted too, that vector can be carried over from an earlier one.
-        if status is AcceptorStatus.RESTARTED and self._epoch.attempt > 1:
-            return VoteState.PENDING
-        if status is AcceptorStatus.RESTARTED and self.admitted_id is None:
+        if self._is_fresh or (self._is_admission_synced and self._is_exclusive):
+            return VoteState.ALREADY_VOTED
+        if not self._is_admission_synced:
             return VoteState.CATCHING_UP
-        return VoteState.ALREADY_VOTED
+        if self._answer is not None:  # more holders may have the admission by the next request
+            leader, session, reminder_time = self._answer
+            time = self._clock.now + self._timing.retry_delay_seconds
+            self._answer = (leader, session, min(time, reminder_time))
+            self._clock.schedule_check(time)
+        return VoteState.CATCHING_UP
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now
@@ -128,10 +158,13 @@ class Voter:
 
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
-            # It lets the peer answer a repeated request without the closed set. No answer waits
-            # for this row, so it joins the next commit.
-            self._disk.write_row(Key(Table.ADMISSION, self._epoch.height), admission.vote_id)
-        self._is_answered, self.admitted_id = True, admission.vote_id
+            # It lets the peer answer a repeated request without any other peer, for ever.
+            key = Key(Table.ADMISSION, self._epoch.height)
+            if self._disk.read_row(key) != admission.vote_id:
+                self._disk.write_row(key, admission.vote_id)
+            self._disk.call_after_sync(self._handle_admission_sync)
+        self._is_answered, self.admitted_id = True, admission.vote_id or self.admitted_id
+        self._is_exclusive |= admission.is_exclusive and admission.vote_id is not None
         if not admission.is_backup:
             reminder_time = self._clock.now + self._timing.reminder_interval_seconds
             self._answer = (sender, self._detector.get_session(sender), reminder_time)
@@ -140,11 +173,15 @@ class Voter:
         if self._saved and admission.vote_id not in (None, get_vote_id(self._saved.digest)):
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
 
+    def handle_free_slot(self, sender: int, _: SlotFree) -> None:
+        self._is_slot_free = True
+        self._clock.schedule_check(self._clock.now)
+
     def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
         if self._saved is None:
             self._outbox.send_message(sender, UploadRequest(self._epoch.height, is_own=True))
         elif request.vote_id == get_vote_id(self._saved.digest):
-            self._should_disperse = True
+            self._should_disperse = self._is_slot_free = True
             self._uploader.handle_dispersal_request(request)
             self._clock.schedule_check(self._clock.now)
 
@@ -174,12 +211,16 @@ class Voter:
         for other in () if self._is_answered else self._active_leaders - self._detector.suspected:
             if other != leader:
                 self._request_admission(other, other, vote_id)
-        if self._should_disperse and not self._is_answered:
+        if self._should_disperse and not self._is_answered and self._may_upload(vote_id):
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
 
     def _request_admission(self, key: int | None, leader: int, vote_id: VoteId) -> None:
         if self._retries.should_transmit(key, leader, self._timing.admission_retry_delay_seconds):
-            request = AdmitRequest(self._epoch.height, vote_id, self._get_measured_uplink())
+            uplink_kbps, is_slot_unknown = (
+                self._get_measured_uplink(),
+                not self._may_upload(vote_id),
+            )
+            request = AdmitRequest(self._epoch.height, vote_id, uplink_kbps, is_slot_unknown)
             self._outbox.send_message(leader, request)
 
     def _is_request_suspended(self) -> bool:
@@ -192,14 +233,15 @@ class Voter:
 
     def _save_vote(self, vote: Vote) -> None:
         slices = self._codec.encode_slices(vote.vector, self._cell.slice_count)
-        replaced_ids = () if self._saved is None else self._saved.replaced_ids
-        if self._saved is not None and self._saved.digest != vote.digest:
-            replaced_ids += (get_vote_id(self._saved.digest),)
         self._vector = vote.vector
-        self._saved = SavedVote(vote.digest, self._epoch.height, slices, replaced_ids)
+        self._saved = SavedVote(vote.digest, self._epoch.height, slices)
         disk = self._disk
         disk.write_row(Key(Table.VOTE, self._epoch.round_number), encode_value(self._saved))
         disk.call_after_sync(partial(self._handle_sync, vote.digest))
+
+    def _handle_admission_sync(self) -> None:
+        self._is_admission_synced = True
+        self._outbox.notify_progress()
 
     def _handle_sync(self, digest: bytes) -> None:
         self._synced_digest = digest

@@ -15,6 +15,7 @@ from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
     RestoreRequest,
+    TaskRefusal,
     TaskRequest,
     TaskResult,
 )
@@ -134,6 +135,8 @@ def _dispatch_to_state(height_state: HeightState, sender: int, message: TallyMes
     match message:
         case TaskResult():
             height_state.runner.handle_result(sender, message)
+        case TaskRefusal():
+            height_state.runner.handle_refusal(sender, message)
         case TaskRequest():
             height_state.runner.handle_request(sender, message)
         case RestoreRequest():

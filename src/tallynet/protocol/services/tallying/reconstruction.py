@@ -3,8 +3,8 @@
 All requests for one vote go to one peer, so a vote is rebuilt once however many of its fragments
 are missing. That peer is the vote's delegate or its voter if possible, since they have all of it.
 
-One peer's failure to rebuild a vote proves a loss only if a quorum of the holders answered it.
-Otherwise it refuses, and the requester turns to the next holder.
+A peer that fails to rebuild a vote reports which sources were silent, and the proposer judges the
+loss; see environment/absence.py. If any was, it also refuses, and the requester turns to the next.
 """
 
 import itertools
@@ -20,6 +20,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
@@ -49,30 +50,26 @@ MAX_REBUILD_BYTES = 400_000
 @dataclass(eq=False)
 class Rebuild:
     voter: int
-    vote_id: VoteId | None  # None: any vector of the voter
+    vote_id: VoteId
     cell: Cell
     retries: Retries
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
-    is_lost: bool = False  # it has failed, although a quorum of the holders answered
-    silent_sources: PeerSet | None = None  # those that had not answered at the last failure
+    has_reached_quorum: bool = False  # of the holders, at the last failure
+    silent_sources: PeerSet | None = None  # set by a failure: those that have never answered
     expiry: float = 0.0
     resume_time: float = 0.0
-    fragments: dict[VoteId, dict[int, bytes]] = field(default_factory=lambda: defaultdict(dict))
-    answered: set[int] = field(default_factory=set)
+    fragments: dict[int, bytes] = field(default_factory=dict)  # by index
+    answered: set[int] = field(default_factory=set)  # those that this pass does not ask again
+    responders: set[int] = field(default_factory=set)  # of all passes
     request_times: dict[int, float] = field(default_factory=dict)  # by holder
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
 
     @property
-    def has_failed(self) -> bool:
-        """Whether each source has answered or been unreachable, at least once."""
-        return self.silent_sources is not None
-
-    @property
     def is_pending(self) -> bool:
-        """Whether it counts toward `MAX_REBUILD_BYTES`. Most searches find no fragment."""
-        return self.vote is None and self.vote_id is not None and not self.is_lost
+        """Whether it counts toward `MAX_REBUILD_BYTES`."""
+        return self.vote is None and not self.has_reached_quorum
 
 
 class FragmentReconstruction:
@@ -97,10 +94,9 @@ class FragmentReconstruction:
         # By (voter, current height), which can change the candidates: the peer that was asked last.
         self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
-        self._dispersed: dict[tuple[int, VoteId | None], list[bytes]] = {}  # by (voter, vote id)
-        self._refusers: set[int] = set()
-        self._restart_time = math.inf  # when to ask them again, if no other source is left
-        self._rebuilds: dict[tuple[int, VoteId | None], Rebuild] = {}
+        self._dispersed: dict[tuple[int, VoteId], list[bytes]] = {}  # by (voter, vote id)
+        self._refusals: defaultdict[int, Refusals] = defaultdict(lambda: Refusals(environment))
+        self._rebuilds: dict[tuple[int, VoteId], Rebuild] = {}
 
     @property
     def is_finished(self) -> bool:
@@ -112,23 +108,27 @@ class FragmentReconstruction:
 
     def request_fragment(
         self, voter: int, vote_id: VoteId, fragment_index: int, unreachable: PeerSet
-    ) -> None:
-        """Have the fragment added to the store. Repeat the call on every tick until it is."""
-        cell = self._store.get_voter_cell(voter)
+    ) -> PeerSet | None:
+        """Have the fragment added to the store. Repeat the call on every tick until it is.
+
+        Once each source has refused or is unreachable, return the holders that have not refused.
+        """
+        cell, refusals = self._store.get_voter_cell(voter), self._refusals[voter]
         current = self._sources.get(key := (voter, self._store.current_height))
         request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
         source = self._store.select_source(
-            self._iterate_sources(cell, voter, vote_id),
-            None if current in self._refusers else current,
+            self._iterate_sources(cell, voter, vote_id, refusals.peers),
+            None if current is None or current in refusals.peers else current,
             request_time,
             unreachable,
         )
         if source is None:
-            self._report_exhausted_sources(voter)
-            return
+            silent_sources = cell.rule.members - refusals.peers
+            refusals.handle_exhaustion()
+            return silent_sources
         self._sources[key] = source
         if self._detector.watch_peer(source) and self._retries.should_transmit(
-            (voter, fragment_index), source
+            (voter, fragment_index, refusals.pass_count), source
         ):
             request = RestoreRequest(
                 self._store.current_height,
@@ -139,17 +139,18 @@ class FragmentReconstruction:
                 unreachable & cell.voters,
             )
             self._outbox.send_message(source, request)
+        return None
 
-    def rebuild_vote(self, voter: int, vote_id: VoteId | None) -> Rebuild:
+    def rebuild_vote(self, voter: int, vote_id: VoteId) -> Rebuild:
         """Start rebuilding the vote, or renew the demand for it."""
         if (rebuild := self._rebuilds.get((voter, vote_id))) is None:
             rebuild = Rebuild(
                 voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
             )
             self._rebuilds[voter, vote_id] = rebuild
-            if vote_id is not None and (slices := self._dispersed.get((voter, vote_id))):
+            if slices := self._dispersed.get((voter, vote_id)):
                 rebuild.vote = (vote_id, slices)
-            elif voter == self._index and vote_id is not None:
+            elif voter == self._index:
                 saved = read_saved_vote(self._disk, self._epoch.round_number)
                 if (
                     saved is not None
@@ -162,8 +163,9 @@ class FragmentReconstruction:
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
         return rebuild
 
-    def discard_search(self, voter: int) -> None:
-        del self._rebuilds[voter, None]
+    def discard_rebuild(self, rebuild: Rebuild) -> None:
+        if not rebuild.requests:
+            del self._rebuilds[rebuild.voter, rebuild.vote_id]
 
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
         cell = self._store.get_voter_cell(request.voter)
@@ -175,7 +177,7 @@ class FragmentReconstruction:
 
     def handle_restore_reply(self, sender: int, reply: FragmentsReply) -> None:
         if not reply.fragments:
-            self._refusers.add(sender)
+            self._refusals[reply.voter].add_peer(sender)
             self._clock.schedule_check(self._clock.now)
         else:
             self._store.add_fragments(reply.fragments)
@@ -185,9 +187,10 @@ class FragmentReconstruction:
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
             rebuild.answered.add(sender)
+            rebuild.responders.add(sender)
             for _, vote_id, fragment_index, data in reply.fragments:
-                if rebuild.vote_id in (None, vote_id) and fragment_index < MAXIMUM_FRAGMENT_COUNT:
-                    rebuild.fragments[vote_id][fragment_index] = data
+                if rebuild.vote_id == vote_id and fragment_index < MAXIMUM_FRAGMENT_COUNT:
+                    rebuild.fragments[fragment_index] = data
                     rebuild.contributors.add(sender)
             self._decode_vote(rebuild)
             self._answer_requests(rebuild)
@@ -208,7 +211,9 @@ class FragmentReconstruction:
         vote_bytes = self._store.estimate_fragment_bytes() * self._epoch.layout.slice_count
         return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
 
-    def _iterate_sources(self, cell: Cell, voter: int, vote_id: VoteId) -> Iterator[int]:
+    def _iterate_sources(
+        self, cell: Cell, voter: int, vote_id: VoteId, refusers: PeerSet
+    ) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
         is_small = self._store.estimate_fragment_bytes((voter, vote_id)) <= MAX_BATCHED_SLICE_BYTES
@@ -219,31 +224,27 @@ class FragmentReconstruction:
             first = itertools.islice(delegates, needs_delegate(member, cell))
             delegates = itertools.chain(first, cell.iterate_holders(offset))
         candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
-        holders = (peer for peer in candidates if peer not in self._refusers)
+        holders = (peer for peer in candidates if peer not in refusers)
         # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
         is_current = epoch.height == self._store.current_height
         # A slow voter needs seconds for the handshakes and slices that a mass dropout asks of it.
         is_slow = is_current and not is_small and needs_delegate(member, cell)
         if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
+        itself = [] if voter in refusers else [voter]
         if (member.is_dialable and not is_slow) or voter == self._index:
-            yield voter
+            yield from itself
         yield from holders
-        yield voter  # an outbound-only one may be connected
-
-    def _report_exhausted_sources(self, voter: int) -> None:
-        """Every reachable holder has refused. Ask them again later, as others may return."""
-        self._store.report_loss(self._store.get_voter_cell(voter), voter)
-        now = self._clock.now
-        self._restart_time = min(self._restart_time, now + self._timing.retry_delay_seconds)
-        if self._clock.check_deadline(self._restart_time):
-            self._refusers, self._restart_time = set(), math.inf
-            self._retries = self._detector.create_retries()
+        yield from itself  # an outbound-only one may be connected
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
         height = self._epoch.height
-        if rebuild.vote is None and rebuild.is_lost:
-            self._store.report_loss(rebuild.cell, rebuild.voter)
+        is_current = height == self._store.current_height
+        if is_current and rebuild.vote is None and rebuild.silent_sources is not None:
+            owners = self._find_unheard_owners(rebuild)
+            # A voter that is reachable is asked by the requester, and reports its own failure.
+            if rebuild.voter not in owners or not self._detector.watch_peer(rebuild.voter):
+                self._store.report_loss(rebuild.cell, owners, rebuild.voter)
         if rebuild.vote is not None or not self._clock.check_deadline(rebuild.resume_time):
             return
         request = FragmentsRequest(
@@ -271,7 +272,7 @@ class FragmentReconstruction:
         if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
             spare_count = min(spare_count, math.ceil(rebuild.cell.slice_count / spare_count))
         needed_count = rebuild.cell.slice_count + spare_count
-        needed_count -= max(map(len, rebuild.fragments.values()), default=0)
+        needed_count -= len(rebuild.fragments)
         needed_count, pending = max(needed_count, spare_count), []
         for peer in dict.fromkeys(sources):
             if peer not in rebuild.answered and self._detector.watch_peer(peer):
@@ -288,30 +289,33 @@ class FragmentReconstruction:
     def _handle_failure(self, rebuild: Rebuild) -> None:
         """Start over later, as holders may return. The proposer aborts if they do not."""
         sources = {*rebuild.cell.holders, *self._store.iterate_repairers(rebuild.cell)}
-        rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.answered)
+        rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.responders)
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
-        rebuild.is_lost = len(rebuild.answered.intersection(rebuild.cell.holders)) >= quorum
-        if not rebuild.is_lost:  # the cause may be this peer's own links
-            refused = [rebuild, *self._list_queued_rebuilds()]
-            for peer in dict.fromkeys(peer for item in refused for peer, _ in item.requests):
+        rebuild.has_reached_quorum = len(rebuild.answered & set(rebuild.cell.holders)) >= quorum
+        refused = [rebuild] if self._find_unheard_owners(rebuild) else []
+        if not rebuild.has_reached_quorum:  # the others would fail in the same way
+            refused += self._list_queued_rebuilds()
+        for item in refused:
+            for peer in dict.fromkeys(peer for peer, _ in item.requests):
                 self._outbox.count_mark(Mark.RESTORE_REFUSED)
-                self._send_reply(peer, rebuild.voter, [])
-            for item in refused:
-                item.requests.clear()
+                self._send_reply(peer, item.voter, [])
+            item.requests.clear()
         rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
-        is_search = rebuild.vote_id is None  # most voters that are searched for have not voted
-        rebuild.resume_time = (
-            rebuild.expiry if is_search else self._clock.now + self._timing.retry_delay_seconds
-        )
+        rebuild.resume_time = self._clock.now + self._timing.retry_delay_seconds
         self._clock.schedule_tick()
 
+    def _find_unheard_owners(self, rebuild: Rebuild) -> PeerSet:
+        """Return the silent sources of a failed rebuild, and its voter, which has the vote."""
+        assert rebuild.silent_sources is not None
+        voter = rebuild.voter
+        is_source = voter != self._index and self._epoch.registry.members[voter].is_dialable
+        return rebuild.silent_sources | PeerSet.from_indices([voter] if is_source else [])
+
     def _decode_vote(self, rebuild: Rebuild) -> None:
-        for vote_id, fragments in rebuild.fragments.items():
-            if slices := rebuild_slices(self._codec, rebuild.cell, fragments, vote_id):
-                self._outbox.count_mark(Mark.VOTE_REBUILT)
-                rebuild.vote, rebuild.fragments = (vote_id, slices), {}
-                self._clock.schedule_check(self._clock.now)  # for a queued one
-                return
+        if slices := rebuild_slices(self._codec, rebuild.cell, rebuild.fragments, rebuild.vote_id):
+            self._outbox.count_mark(Mark.VOTE_REBUILT)
+            rebuild.vote, rebuild.fragments = (rebuild.vote_id, slices), {}
+            self._clock.schedule_check(self._clock.now)  # for a queued one
 
     def _answer_requests(self, rebuild: Rebuild) -> None:
         if rebuild.vote is None or not rebuild.requests:

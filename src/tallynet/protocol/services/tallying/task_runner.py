@@ -4,6 +4,9 @@ Without faults, each output is pushed to the tasks that need it. If the labels a
 proposer *demands* the root task. A demanded task requests each missing input from the first
 reachable executor of that input, for which the request is a demand in turn. So only what is
 missing is recomputed. A client's read of an old tally is a demand too.
+
+An executor that cannot reach the sources of an input, although others may, *refuses* the task, and
+its consumer turns to the next executor.
 """
 
 import math
@@ -15,8 +18,9 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.environment.retries import Retries
-from tallynet.protocol.messages.tallying import TaskRequest, TaskResult
+from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
 from tallynet.protocol.records.permission import TallyPermission
@@ -55,6 +59,7 @@ class _Job:
     is_substitute_allowed: bool = True
     permission: TallyPermission | None = None
     executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
+    refusals: dict[Edge, Refusals] = field(default_factory=dict)
     subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
@@ -71,6 +76,7 @@ class TaskRunner:
         reconstruction: FragmentReconstruction,
         codec: VectorCodec,
     ) -> None:
+        self._environment = environment
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -156,6 +162,11 @@ class TaskRunner:
             kind = self._graph.get_kind(result.edge.task)
             self._add_input(result.edge, decode_output(result, kind, self._codec, self._settings))
 
+    def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
+        for job in self._waiting_jobs.get(refusal.edge, []):
+            job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
+            self._clock.schedule_check(self._clock.now)
+
     def check_timeouts(self) -> None:
         now = self._clock.now
         for key, job in list(self._jobs.items()):
@@ -217,26 +228,58 @@ class TaskRunner:
             assert job.task is not None
             if not job.is_substitute_allowed and self._get_owner(job.task) != self._index:
                 return
-            self._store.fetch_closed_set(self._epoch.layout.cells[job.task.group])
+            cell = self._epoch.layout.cells[job.task.group]
+            self._store.fetch_closed_set(cell)
+            self._refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
             for voter, vote_id in job.missing_votes or ():
                 if self._store.get_fragment(voter, vote_id, job.task.part) is None:
-                    self._reconstruction.request_fragment(
+                    silent_sources = self._reconstruction.request_fragment(
                         voter, vote_id, job.task.part, job.unreachable
                     )
+                    self._refuse_if_inconclusive(job, silent_sources)
         for edge, output in job.inputs.items():
             if output is None:
                 self._request_input(job, edge)
 
+    def _refuse_if_inconclusive(self, job: _Job, silent_sources: PeerSet | None) -> None:
+        """The job goes on until its demand expires, and its consumers still get the output."""
+        # A suspicion from before the demand may be stale.
+        deadline = job.demand_start + self._timing.ping_timeout_seconds
+        if not (
+            job.is_substitute_allowed
+            and self._store.is_search_inconclusive(silent_sources, job.unreachable)
+            and self._clock.check_deadline(deadline)
+        ):
+            return
+        for peer, edge in job.subscribers:
+            if job.retries.should_transmit((TaskRefusal, peer, edge), peer):
+                self._outbox.count_mark(Mark.TASK_REFUSED)
+                heights = (self._store.current_height, self._epoch.height)
+                self._outbox.send_message(peer, TaskRefusal(*heights, edge))
+
+    def _handle_exhausted_executors(self, job: _Job, edge: Edge, refusers: PeerSet) -> None:
+        """A refusal is not passed on: each task above would try all of its executors in turn."""
+        executors = PeerSet.from_indices(self._store.custody.iterate_executors(edge.task))
+        if self._graph.get_kind(edge.task) is TaskKind.COUNT and not refusers:
+            self._store.report_loss(self._epoch.layout.cells[edge.task.group], executors)
+        self._refuse_if_inconclusive(job, executors - refusers)
+        if refusers:
+            job.refusals[edge].handle_exhaustion()
+
     def _request_input(self, job: _Job, edge: Edge) -> None:
         key = (edge, self._store.current_height)  # a decision can change the candidates
         if job.is_substitute_allowed:
+            refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
             candidates = self._store.custody.iterate_executors(edge.task)
+            current = job.executors.get(key)
             executor = self._store.select_source(
-                candidates, job.executors.get(key), job.demand_start, job.unreachable
+                (peer for peer in candidates if peer not in refusers),
+                None if current is None or current in refusers else current,
+                job.demand_start,
+                job.unreachable,
             )
             if executor is None:
-                if self._graph.get_kind(edge.task) is TaskKind.COUNT:
-                    self._store.report_loss(self._epoch.layout.cells[edge.task.group])
+                self._handle_exhausted_executors(job, edge, refusers)
                 return
             job.executors[key] = executor
         else:

@@ -5,10 +5,11 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from random import Random
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.vote_ids import read_archived_set
+from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -28,13 +29,11 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.repairers import iterate_past_repairers
 from tallynet.protocol.records.cell_log import (
     Admissions,
-    CellState,
     VoteId,
     compute_closed_set_checksum,
 )
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
-from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 
 
 class VoteStore:
@@ -186,22 +185,49 @@ class VoteStore:
         return closed_set
 
     def get_silent_sources(self, cell: Cell) -> PeerSet | None:
-        """Return who did not answer the last search for the closed set, if one has failed."""
-        fetch = self._fetches.get(cell.index)
-        return None if fetch is None else fetch.silent_sources
+        """Return the sources of the closed set that have not answered, if its search has failed.
 
-    def report_loss(self, cell: Cell, voter: int | None = None) -> None:
+        Outbound-only voters are omitted: they may have a copy, but cannot be asked for it.
+        """
+        if (fetch := self._fetches.get(cell.index)) is None or fetch.silent_sources is None:
+            return None
+        members = self._history.epoch.registry.members
+        return PeerSet.from_indices(
+            peer
+            for peer in fetch.silent_sources
+            if peer in cell.rule.members or (peer in members and members[peer].is_dialable)
+        )
+
+    def has_search_ended(self, cell: Cell) -> bool:
+        """Return whether each source lacks the closed set or, twice in a row, has been silent."""
+        silent_sources = self.get_silent_sources(cell)
+        if is_absence_proven(silent_sources, self._history.epoch.registry.indices):
+            return True
+        return silent_sources is not None and self._fetches[cell.index].failure_count > 1
+
+    def report_loss(self, cell: Cell, silent_sources: PeerSet, voter: int | None = None) -> None:
         """Report the vote of `voter`, or else the closed set, unless the attempt has ended.
 
-        The proposer aborts if the reports continue. Repeat the call on every tick while the loss
-        lasts: one search can outlast a report.
+        The proposer aborts if the reports continue, and its polls reach none of `silent_sources`.
+        Repeat the call on every tick while the loss lasts: one search can outlast a report.
         """
         height = self.epoch.height
         if self._history.height == height and self._clock.now >= self._report_time:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
             self._outbox.count_mark(Mark.CLOSED_SET_LOST if voter is None else Mark.VOTE_LOST)
-            index = self._environment.identity.index
-            self._outbox.send_message(index, InputLost(height, 0, cell.index, voter))
+            report = InputLost(height, 0, cell.index, voter, silent_sources)
+            self._outbox.send_message(self._environment.identity.index, report)
+
+    def is_search_inconclusive(self, silent_sources: PeerSet | None, unreachable: PeerSet) -> bool:
+        """Return whether a search has failed, and another peer may reach one of its sources.
+
+        `unreachable` is from the proposer. For an old height, the last decision takes its place.
+        """
+        current = self._history.epoch
+        available = current.registry.acceptors - unreachable
+        if self.epoch.height < current.height:
+            available &= current.layout.reachable
+        return silent_sources is not None and not is_absence_proven(silent_sources, available)
 
     def iterate_repairers(self, cell: Cell) -> Iterator[int]:
         """Yield the peers that can have fragments of `cell` from background repair."""
@@ -234,13 +260,8 @@ class VoteStore:
 
     def handle_fragments_request(self, sender: int, request: FragmentsRequest) -> None:
         voter, vote_id = request.voter, request.vote_id
-        if vote_id is None:  # of two vectors, the one that may have been acknowledged is preferred
-            log = read_acceptor_state(self._disk, self.epoch.height, CELL_LOG).log
-            vote_id = CellState(log.entries).admissions.get(voter)
-        keys = [key for key in self.fragments if key[0] == voter and vote_id in (None, key[1])]
-        if len(keys) > 1:  # the voter may have refused one, since the other is admitted elsewhere
-            keys = []
-        fragments = [Fragment(*key, *item) for key in keys for item in self.fragments[key].items()]
+        stored = self.fragments.get((voter, vote_id), {})
+        fragments = [Fragment(voter, vote_id, *item) for item in stored.items()]
         reply = FragmentsReply(self._history.height, self.epoch.height, voter, fragments)
         self._outbox.send_message(sender, reply)
 
@@ -265,7 +286,7 @@ class VoteStore:
             self._detector,
             lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
-            lambda: self.report_loss(cell),
+            lambda: self.report_loss(cell, self.get_silent_sources(cell) or NO_PEERS),
         )
 
     def _read_closed_set(self, cell_index: int) -> Admissions | None:
@@ -280,9 +301,16 @@ class VoteStore:
         if self.epoch.height == self._history.height:
             return False
         outcome = self._history.get_decision(self.epoch.height).outcome
-        return isinstance(outcome, Final) and (
-            outcome.closed_set_checksums[cell_index] != compute_closed_set_checksum(closed_set)
-        )
+        if not isinstance(outcome, Final):
+            return False
+        if outcome.closed_set_checksums[cell_index] == compute_closed_set_checksum(closed_set):
+            return False
+        # The ids of removed voters are erased when their round expires, which voids the checksum.
+        counted = outcome.participants & self.epoch.layout.cells[cell_index].voters
+        registered = counted & self._history.epoch.registry.indices
+        is_expired = self.epoch.round_number < self._history.first_retained_round
+        voters = PeerSet.from_indices(closed_set)
+        return not (is_expired and registered <= voters <= counted and voters != counted)
 
     def _build_key(self, cell_index: int) -> Key:
         return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))
