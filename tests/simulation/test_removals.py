@@ -4,6 +4,7 @@ import pytest
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
@@ -139,10 +140,12 @@ def test_accepted_removal_needs_neither_its_submitter_nor_its_key(fault):
     start_peers(simulation, [3])
 
 
-@pytest.mark.xfail(strict=True, reason="ret-5: repair gives a handover up after 10 minutes")
 @pytest.mark.parametrize(
     ("lost_type", "loss"),
-    [(FragmentsReply, "the tallies of round"), (LabelsReply, "the labels of")],
+    [
+        (FragmentsReply, "the tallies of rounds 1 to 6"),
+        (LabelsReply, "the labels of rounds 1 to 5"),
+    ],
 )
 def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost_type, loss):
     simulation = grow_single_server(lost_type)
@@ -195,6 +198,47 @@ def test_phone_that_may_have_the_last_labels_is_not_removed_while_it_is_away():
 
     simulation.network.lost_types = set()
     wait_for_removal(simulation, [5])
+
+
+def test_lost_labels_of_one_round_do_not_end_the_handover_of_the_others():
+    simulation = start_network(1, FIXED_RATES, retained_round_count=1)
+    for _ in range(20):
+        run_round(simulation, [OLD_SERVER])
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([OLD_SERVER])
+    simulation.nodes[OLD_SERVER].storage.destroy_rows([Key(Table.LABELS, 5)])
+    start_peers(simulation, [OLD_SERVER])
+    simulation.network.lost_types = {LabelsReply}
+    join_peers(simulation, len(NEW_SERVERS))
+    run_round(simulation, range(4))
+    submit_removals(simulation, 1, [OLD_SERVER])
+    simulation.scheduler.advance_time(60)
+    simulation.network.lost_types = set()
+    simulation.wait_until(lambda: OLD_SERVER not in simulation.registered, 300, "the removal")
+    simulation.stop_peers([OLD_SERVER])
+
+    for round_number in (1, 2, 3, 4, *range(16, 21)):  # 6 to 15 are deltas on round 5
+        simulation.clients[1].read_round(round_number)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+
+def test_acknowledged_vote_of_a_sleeping_phone_survives_the_replacement_of_its_holder():
+    members = [build_member(index, is_intermittent=index > 0) for index in range(5)]
+    simulation = start_network(members, FIXED_RATES)
+    admit_votes(simulation, [1])
+    simulation.stop_peers(range(1, 5))
+    simulation.network.lost_types = {FragmentsReply, StoreFragments}  # nothing is carried over
+    join_peers(simulation, 1)
+    submit_removals(simulation, 5, [OLD_SERVER])
+    simulation.scheduler.advance_time(200)
+    simulation.network.lost_types = set()
+    wait_for_removal(simulation, [OLD_SERVER])
+    simulation.stop_peers([OLD_SERVER])
+    for phone in (2, 3):
+        simulation.nodes[phone].contacts = {5: simulation.nodes[5].member}
+    start_peers(simulation, [2, 3])
+
+    assert 1 in run_round(simulation, [2, 3, 5]).counted
 
 
 def test_refused_batch_cancels_no_other():

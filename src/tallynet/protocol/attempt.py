@@ -45,7 +45,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
-from tallynet.protocol.records.handover import HandoverEvidence
+from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
@@ -270,9 +270,19 @@ class Attempt:
 
     def _build_evidence(self) -> HandoverEvidence:
         own = PeerSet.from_indices([self._index])
+        lacking_labels = NO_PEERS if self._labels.find_missing_round() is None else own
+        is_fetching_labels = lacking_labels and self._repair.find_missing_round() is not None
+        if not self.epoch.layout.leaving:  # only the removal of a phone can depend on this peer
+            return HandoverEvidence(lacking_labels, own if is_fetching_labels else NO_PEERS)
+        label_rounds, tally_rounds = self._repair.blocked_rounds
+        is_carrying, has_blocked_votes = self.cell_leader.get_carry_state()
         return HandoverEvidence(
-            NO_PEERS if self._labels.find_missing_round() is None else own,
+            lacking_labels,
             own if self._repair.is_taking_over else NO_PEERS,
+            own if is_carrying else NO_PEERS,
+            merge_ranges((number, number) for number in label_rounds),
+            merge_ranges((number, number) for number in tally_rounds),
+            has_blocked_votes,
         )
 
     def _probe_successors(self) -> None:

@@ -44,6 +44,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     # What a responder cannot copy while some peer is silent.
     blocked_labels: RoundRanges = ()
     blocked_tallies: RoundRanges = ()
+    has_blocked_votes: bool = False  # of the open round
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -54,6 +55,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.carrying_votes | other.carrying_votes,
             merge_ranges(self.blocked_labels + other.blocked_labels),
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
+            self.has_blocked_votes or other.has_blocked_votes,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

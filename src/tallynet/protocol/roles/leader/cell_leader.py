@@ -117,6 +117,14 @@ class CellLeader:
         progress_time = max(self._tracker.progress_time, self._voting_time)
         return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
 
+    def get_carry_state(self) -> tuple[bool, bool]:
+        """Return whether votes remain to be carried over, and whether a silent holder hides any."""
+        admissions, is_closed = self._get_committed()
+        if is_closed or not self.is_leading:
+            return False, False
+        voters = self._migrations.list_unsettled_voters(admissions)
+        return bool(voters), any(map(self._migrations.may_hide_vote, voters))
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         if self._is_first_candidate:

@@ -79,6 +79,15 @@ class MigrationTracker:
             voter not in admitted and not self._is_vote_absent(voter) for voter in self._cell.voters
         )
 
+    def list_unsettled_voters(self, admitted: Admissions) -> list[int]:
+        """Return those whose vote only an earlier attempt may have. No timeout settles one."""
+        return [
+            voter
+            for voter in (self._cell.voters if self._epoch.attempt > 1 else ())
+            if voter not in admitted
+            and (voter not in self._failures or self._failures[voter].silent_sources)
+        ]
+
     def is_slot_free(self, voter: int) -> bool:
         """Return whether no vector of `voter` is expected from an earlier attempt."""
         return not self._is_in_progress or self._is_vote_absent(voter)

@@ -113,7 +113,10 @@ class RemovalPolicy:
 
     def _has_enough_keepers(self, peers: PeerSet) -> bool:
         """As many may be missing as holders when a vote is admitted: none of 11, or 8 of 96."""
-        return len(peers & self._keepers) >= max(1, count_required_fragments(len(self._keepers)))
+        return bool(self._keepers) and all(
+            len(peers & group) >= count_required_fragments(len(group))
+            for group in (self._keepers, self._keepers & self._epoch.layout.repairers)
+        )
 
     def _select_applicable(
         self, pending: PeerSet, confirmed: PeerSet, joined: PeerSet, fleet: FleetState
@@ -216,7 +219,7 @@ class RemovalPolicy:
         is_polled = pending & self._servers <= self._epoch.layout.leaving
         if silent and is_polled and (losses := self._list_losses(pending, fleet)):
             return "blocked", (
-                f"without {format_peers(silent)}, the network would lose {' and '.join(losses)}. "
+                f"without {format_peers(silent)}, the network may lose {' and '.join(losses)}. "
                 "Start or reconnect each of those peers. If one is gone for good, sign its removal "
                 f"with {CONFIRMATION_COMMAND}"
             )
@@ -233,4 +236,6 @@ class RemovalPolicy:
             losses.append("any copy of the labels that no server has")
         if evidence.blocked_tallies:
             losses.append(f"the tallies of {format_ranges(evidence.blocked_tallies)}")
+        if evidence.has_blocked_votes:
+            losses.append(f"any votes that they hold for the open round {self._epoch.round_number}")
         return losses
