@@ -94,6 +94,10 @@ class AlreadyVotedError(ApiError):
     """A different vector is this peer's vote in the round."""
 
 
+class VoteUnknownError(AlreadyVotedError):
+    """This peer has a vote in the round, but cannot tell whether this vector is the one counted."""
+
+
 class NotFinalError(ApiError):
     """The round is not final yet."""
 
@@ -121,6 +125,7 @@ _ERROR_TYPES: Mapping[str, type[ApiError]] = {
     "round_not_open": RoundNotOpenError,
     "round_closed": RoundClosedError,
     "already_voted": AlreadyVotedError,
+    "vote_unknown": VoteUnknownError,
     "not_final": NotFinalError,
     "unavailable": UnavailableError,
     "expired": ExpiredError,

@@ -40,7 +40,7 @@ _OPERATIONS = {
         {
             400: "invalid_parameter, invalid_body, wrong_length",
             403: "read_only_token",
-            409: "round_closed, round_not_open, already_voted",
+            409: "round_closed, round_not_open, already_voted, vote_unknown",
             413: "body_too_large",
             422: "class_out_of_range, wrong_task",
             503: "catching_up",

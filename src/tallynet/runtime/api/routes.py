@@ -103,22 +103,25 @@ class Routes:
         body = await request.read_body()
         self._check_task(request.query.get("task_digest"))
         vote = self._parse_vote(body)
-        is_pending = False
+        pending: VoteResult | None = None
 
         def submit_vote() -> VoteResult | None:
-            nonlocal is_pending
+            nonlocal pending
             if not self._driver.is_confirmed:
                 return None
             result = self._requests.submit_vote(round_number, vote, time.monotonic())
             self._driver.schedule_flush()
-            is_pending |= result.state is VoteState.PENDING
+            if result.state is VoteState.PENDING:
+                pending = result
             if result.state is VoteState.ROUND_NOT_OPEN and not self._driver.is_ready:
                 return None  # the round may have opened since this peer closed its connections
             return None if result.state in (VoteState.PENDING, VoteState.CATCHING_UP) else result
 
         result = await self._poll_result(submit_vote, timeout_seconds)
+        if result is None and pending is not None and pending.attempt:
+            result = VoteResult(VoteState.ACKNOWLEDGED, pending.attempt)  # from before an abort
         if result is None:
-            if is_pending:  # 503 would claim that the request had no effect
+            if pending is not None:  # 503 would claim that the request had no effect
                 return build_json_response(Pending("pending"), 202)
             raise self._build_catching_up_error()
         if result.state is not VoteState.ACKNOWLEDGED:
