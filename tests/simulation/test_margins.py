@@ -1,10 +1,9 @@
 """Once `first_missing_round` is null on all running peers, each retained round has its margin."""
 
-import pytest
-
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tests.simulation.support import (
     FIXED_RATES,
@@ -18,6 +17,7 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    submit_votes,
     synchronize_unix_clocks,
 )
 from tests.simulation.test_maintenance import read_all_tallies, remove_peers, replace_disk
@@ -145,19 +145,20 @@ def test_handover_finds_fragments_on_more_than_64_leaving_servers():
     read_all_tallies(simulation)
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_status_is_not_null_before_fetched_labels_are_fsynced(seed):
-    simulation = start_network(3, FIXED_RATES, seed, retained_round_count=1)
-    simulation.stop_peers([2])
-    run_rounds(simulation, 2)
-    start_peers(simulation, [2])
-    wait_for_shares(simulation, TIMEOUT_SECONDS)
-    simulation.network.cuts.append(cut := simulation.cut_off_peers([2]))
-    run_round(simulation, [0, 1])
-    simulation.network.cuts[:] = [item for item in simulation.network.cuts if item is not cut]
+def test_status_is_not_null_before_fetched_labels_are_fsynced():
+    simulation = start_network(5, FIXED_RATES)
+    peer = simulation.chain.epoch.layout.ranked[-1]
+    storage, has_labels_in_memory = simulation.nodes[peer].storage, False
 
-    storage = simulation.nodes[2].storage
-    while not storage.read_row(Key(Table.LABELS, 3)):
-        status = get_status(simulation, 2)
-        assert status.last_final_round < 3 or status.first_missing_round == 3
-        simulation.scheduler.advance_time(0.002)
+    def lose_proposal(_, destination, frame):
+        if destination == peer:
+            frame[:] = [message for message in frame if type(message) is not RelayRequest]
+
+    simulation.hooks.on_send.insert(0, lose_proposal)
+    submit_votes(simulation, range(5))
+    while not storage.read_row(Key(Table.LABELS, 1)):
+        if (status := get_status(simulation, peer)).last_final_round:
+            has_labels_in_memory = True
+            assert status.first_missing_round == 1
+        simulation.scheduler.advance_time(0.001)
+    assert has_labels_in_memory

@@ -73,27 +73,6 @@ class FaultBounds:
             and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
 
-    def is_tally_recoverable(self, round_number: int) -> bool:
-        """Return whether registered peers that kept their disks have enough of each cell."""
-        simulation = self._simulation
-        final_round = simulation.promises.rounds[round_number]
-        height = final_round.decision.height
-        intact = {p for p in simulation.registered if self._loss_heights.get(p, 0) < height}
-        ledger = simulation.ledger.heights[height]
-        for cell in self._chain.get_epoch(height).layout.cells:
-            holders = intact.intersection(cell.holders)
-            if 2 * len(holders) <= len(cell.holders):
-                return False
-            for vote in final_round.counted.items():
-                fragment_indices = {
-                    index
-                    for peer, index in ledger.fragments[vote]
-                    if peer in holders and (vote, index) not in ledger.corrupt_fragments
-                }
-                if vote[0] in cell.voters and len(fragment_indices) < cell.slice_count:
-                    return False
-        return True
-
     def _can_announce(self, peers: PeerSet, height: int) -> bool:
         """A chosen decision that removes acceptors also needs a quorum of the others."""
         chain, ledger = self._chain, self._simulation.ledger.heights[height]

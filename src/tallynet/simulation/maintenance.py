@@ -4,6 +4,7 @@ Together, the steps exceed every bound on lost disks. But each waits for the sta
 next, so no vote and no retained tally may be lost.
 """
 
+from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.node import Node
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.simulation import Simulation
@@ -55,8 +56,8 @@ class Maintenance:
             raise ViolationError("maintenance", detail)
         simulation.start_peers(simulation.registered)
         simulation.wait_for_catch_up(simulation.registered, _STEP_TIMEOUT_SECONDS)
-        for peer in simulation.registered:
-            self._wait_for_repair(simulation.nodes[peer])
+        wait_for_shares(simulation, _STEP_TIMEOUT_SECONDS)
+        check_margins(simulation)
 
     def _replace_disks(self) -> None:
         simulation, peers = self._simulation, self._list_running_peers()

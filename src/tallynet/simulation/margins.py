@@ -1,6 +1,7 @@
 """Checks the fsynced disks against the documented margin of the retained rounds."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.dispersal import Fragment
@@ -24,38 +25,50 @@ def wait_for_shares(simulation: Simulation, timeout: float) -> None:
     simulation.wait_until(is_complete, timeout, "the repair of all running peers")
 
 
+def list_retained_rounds(simulation: Simulation) -> range:
+    retained_count = simulation.scenario.genesis.settings.retained_round_count
+    return range(1, simulation.last_final_round + 1)[-retained_count:]
+
+
+def read_fragment_indices(
+    simulation: Simulation, height: int, peers: Iterable[int]
+) -> dict[tuple[int, VoteId], dict[int, set[int]]]:
+    """Return the fragment indices on the disks of `peers`: by vote, then by peer."""
+    indices: dict[tuple[int, VoteId], dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for peer in peers:
+        for row in simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height).values():
+            for voter, vote_id, index, _ in decode_value(row, list[Fragment]):
+                indices[voter, vote_id][peer].add(index)
+    return indices
+
+
 def check_margins(simulation: Simulation) -> None:
     """Raise `ViolationError` if the tolerated loss can take a vote of a retained round."""
-    stop_round = simulation.last_final_round + 1
-    first_round = stop_round - simulation.scenario.genesis.settings.retained_round_count
-    for round_number in range(max(1, first_round), stop_round):
+    for round_number in list_retained_rounds(simulation):
         check_round_margin(simulation, round_number)
 
 
 def check_round_margin(simulation: Simulation, round_number: int) -> None:
-    final_round, loss_count = simulation.promises.rounds[round_number], _count_losses(simulation)
+    final_round = simulation.promises.rounds[round_number]
     height = final_round.decision.height
-    slice_count = simulation.chain.get_epoch(height).layout.slice_count
-    indices: dict[tuple[int, VoteId], dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
-    for peer in simulation.registered:
-        for row in simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height).values():
-            for voter, vote_id, index, _ in decode_value(row, list[Fragment]):
-                indices[voter, vote_id][peer].add(index)
+    layout = simulation.chain.get_epoch(height).layout
+    slice_count, loss_count = layout.slice_count, _count_losses(simulation, len(layout.cells))
+    indices = read_fragment_indices(simulation, height, simulation.registered)
     for vote in final_round.counted.items():
         if (lost := _find_fatal_loss(indices[vote], loss_count, slice_count)) is not None:
             detail = f"round {round_number} loses the vote of peer {vote[0]} with the peers {lost}"
             raise ViolationError("margin", detail)
 
 
-def _count_losses(simulation: Simulation) -> int:
+def _count_losses(simulation: Simulation, old_cell_count: int) -> int:
     """Return how many disks of the peers' choice a round must survive.
 
     Several cells survive one disk each, and larger losses only with some probability.
     """
     layout = simulation.chain.epoch.layout
     server_count = len(layout.repairers)
-    if len(layout.cells) > 1:
-        return 1
+    if len(layout.cells) > 1 or (old_cell_count > 1 and layout.absent):
+        return min(1, server_count - 1)
     loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
     # Scarce servers survive less, and a new round has no more margin than its parity.
     loss_count = min(loss_count, server_count * 3 // 4, server_count - layout.slice_count)

@@ -12,6 +12,8 @@ from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
 from tallynet.simulation.maintenance import Maintenance
+from tallynet.simulation.margins import check_round_margin, wait_for_shares
+from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.traffic import Traffic
@@ -22,9 +24,9 @@ ROUND_TIMEOUT_SECONDS = 150.0
 FAULT_FREE_ROUND_SECONDS = 30.0
 CATCH_UP_TIMEOUT_SECONDS = 90.0
 READ_TIMEOUT_SECONDS = 60.0
+REPAIR_TIMEOUT_SECONDS = 150.0
 MAX_ABORT_COUNT = 8  # in each phase after the last fault; joins, removals and wipes each cause one
 _UNCHECKED_RECOVERY_SECONDS = 30.0
-_TALLY_READ_COUNT = 3
 _BACKOFF_SECONDS = 900.0  # after which the pings and retries of a wait have their longest intervals
 
 
@@ -34,6 +36,7 @@ class Phases:
         self._scenario = simulation.scenario
         self._random = simulation.random
         self._bounds = FaultBounds(simulation)
+        self._retention = RetentionChecker(simulation)
         self._traffic = Traffic(simulation)
         self._cycle = DailyCycle(simulation)
         # A round may take days: a vote may just miss a visit, an abort may lose one whose voter is
@@ -177,15 +180,10 @@ class Phases:
             client.cancel_requests()
             for round_number in rounds:
                 client.read_round(round_number)
-        settings = self._scenario.genesis.settings
-        retained_rounds = rounds[-min(_TALLY_READ_COUNT, settings.retained_round_count) :]
-        tally_rounds = list(filter(self._bounds.is_tally_recoverable, retained_rounds))
-        for round_number in tally_rounds:
-            self._random.choice(clients).read_tally(round_number, range(settings.probe_count))
-        try:
-            simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
-        except ViolationError as error:
-            is_within_bounds = all(map(self._bounds.is_tally_recoverable, tally_rounds))
-            if is_within_bounds or error.check != "liveness":
-                raise
-            self._run_recovery_phase()  # a removal that was pending has taken the holders
+        probes = range(self._scenario.genesis.settings.probe_count)
+        for round_number in self._retention.list_recoverable_rounds():
+            self._random.choice(clients).read_tally(round_number, probes)
+        simulation.wait_for_answers(READ_TIMEOUT_SECONDS)
+        wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)
+        for round_number in self._retention.list_recoverable_rounds():
+            check_round_margin(simulation, round_number)
