@@ -63,6 +63,9 @@ class LabelStore:
         fetch = self._fetches.get(round_number)
         return None if fetch is None else fetch.silent_sources
 
+    def discard_search(self, round_number: int) -> None:
+        self._fetches.pop(round_number, None)
+
     def has_labels(self, round_number: int) -> bool:
         return self._find_missing_row(round_number) is None
 

@@ -16,7 +16,16 @@ def archive_closed_sets(disk: Disk, height: int) -> None:
     if merged := {
         voter: item for row in rows for voter, item in decode_value(row, Admissions).items()
     }:
-        disk.write_row(Key(Table.VOTE_IDS, height), encode_value(merged))
+        write_vote_ids(disk, height, merged)
+
+
+def read_vote_ids(disk: Disk, height: int) -> Admissions:
+    row = disk.read_row(Key(Table.VOTE_IDS, height))
+    return {} if row is None else decode_value(row, Admissions)
+
+
+def write_vote_ids(disk: Disk, height: int, vote_ids: Admissions) -> None:
+    disk.write_row(Key(Table.VOTE_IDS, height), encode_value(vote_ids))
 
 
 def read_archived_set(disk: Disk, height: int, cell: Cell) -> Admissions | None:

@@ -1,9 +1,10 @@
 """Background work that restores this peer's share of the network's data.
 
-That share is the labels of all final rounds; the fragments of retained rounds that the chain
-assigns to it; and, after a restart, its cell's logs and fragments of the open round. While any of
-it may be missing from the fsynced disk, the status says so, and the removal of a server waits. An
-outbound-only peer has no share. What is proven lost is reported as lost, and is no longer missing.
+That share is the labels of all final rounds; the fragments of retained rounds, and the vote ids of
+expired ones, that the chain assigns to it; and, after a restart, its cell's logs and fragments of
+the open round. While any of it may be missing from the fsynced disk, the status says so, and the
+removal of a server waits. An outbound-only peer has no share. What is proven lost is reported as
+lost, and is no longer missing.
 """
 
 from dataclasses import dataclass, field
@@ -24,6 +25,7 @@ from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_
 from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
 from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
+from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -68,6 +70,8 @@ class Repair:
         self._freshness = freshness
         self._height_states = height_states
         self._label_repair = LabelRepair(environment, disk, history, labels)
+        self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
+        self._backfills = (self._label_repair, self._vote_id_repair)
         self._queue = RepairQueue(environment, disk, history, freshness)
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
@@ -83,17 +87,19 @@ class Repair:
     @property
     def is_taking_over(self) -> bool:
         """Whether this peer's fsynced disk may lack a part of its share that a leaving peer has."""
-        if not self._history.epoch.layout.leaving:
+        if not (self._has_share and self._history.epoch.layout.leaving):
             return False
-        lacks_labels = self._has_share and self._label_repair.find_missing_round() is not None
-        return lacks_labels or any(n <= self._handover_round for n in self._queue.rounds.values())
+        rounds = (self._vote_id_repair.find_missing_round(), *self._queue.rounds.values())
+        lacks_votes = any(number and number <= self._handover_round for number in rounds)
+        return lacks_votes or self._label_repair.find_missing_round() is not None
 
     @property
     def blocked_rounds(self) -> tuple[list[int], list[int]]:
         """The final rounds whose labels, and whose votes, only a silent peer may still have."""
         rounds = (self._queue.rounds.get(height, 0) for height in self._blocked)
-        tally_rounds = sorted(n for n in rounds if 0 < n <= self._history.last_final_round)
-        return self._label_repair.list_blocked_rounds(), tally_rounds
+        retained = sorted(n for n in rounds if 0 < n <= self._history.last_final_round)
+        expired = self._vote_id_repair.list_blocked_rounds()
+        return self._label_repair.list_blocked_rounds(), expired + retained
 
     @property
     def lost_rounds(self) -> tuple[list[int], list[int]]:
@@ -105,8 +111,8 @@ class Repair:
         """Return the first round of which this peer may lack its share."""
         if not self._has_share:
             return None
-        rounds = (self._label_repair.find_missing_round(), *self._queue.rounds.values())
-        return min(filter(None, rounds), default=None)
+        rounds = [backfill.find_missing_round() for backfill in self._backfills]
+        return min(filter(None, [*rounds, *self._queue.rounds.values()]), default=None)
 
     def handle_decisions(self, ended_store: VoteStore | None) -> None:
         """`ended_store` is of the height that this peer has just left, if it took part."""
@@ -114,6 +120,7 @@ class Repair:
         previous, epoch = self._epoch, history.epoch
         self._epoch = epoch
         queue.handle_decisions(ended_store)
+        self._vote_id_repair.handle_decisions()
         first_height = history.get_last_height(history.first_retained_round)
         self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
         self._blocked = {h: key for h, key in self._blocked.items() if h in queue.rounds}
@@ -124,12 +131,16 @@ class Repair:
             known_leaving = NO_PEERS
         if epoch.layout.leaving - known_leaving:  # it may have found what this peer holds as lost
             self._handover_round = history.last_final_round
-            self._label_repair.restart_searches(includes_lost=True)
+            for backfill in self._backfills:
+                backfill.restart_searches(includes_lost=True)
             for height in self._lost:
                 queue.repeat_height(height)
             self._lost = {}
         if len(epoch.registry.removed) > len(previous.registry.removed):  # its silence has ended
-            self._label_repair.restart_searches(includes_lost=False)
+            for backfill in self._backfills:
+                backfill.restart_searches(includes_lost=False)
+            for height in self._blocked:  # a source that lacked the data may have copied it since
+                self._height_states.unload_height(height)
             self._blocked = {}
         if self._job is not None and self._job.recovery is not None:
             self._end_job()
@@ -146,7 +157,8 @@ class Repair:
     def check_timeouts(self) -> None:
         if not self._has_share:
             return
-        self._label_repair.check_timeouts()
+        for backfill in self._backfills:
+            backfill.check_timeouts()
         self._queue.examine_heights()
         if self._job is not None and not self._is_assigned(self._job):
             self._end_job()
@@ -250,6 +262,8 @@ class Repair:
                 if rebuild.vote is None and self._check_loss(job, rebuild.silent_sources):
                     self._outbox.count_mark(Mark.REPAIR_ABANDONED)
                     self._lost[job.height].add(key)
+                elif job.is_blocked and rebuild.vote is None:  # its answers would grow stale
+                    height_state.reconstruction.discard_rebuild(rebuild)
 
     def _check_base_labels(self, job: _Job, missing: list[FragmentKey]) -> None:
         """Votes are coded against the previous labels, so they are blocked or lost with those."""

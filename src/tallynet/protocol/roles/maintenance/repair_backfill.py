@@ -75,6 +75,10 @@ class Backfill(ABC):
         """Return who did not answer the search, if it has failed."""
 
     @abstractmethod
+    def _discard_search(self, number: int) -> None:
+        """Forget its answers: a source may get the value from one that then disappears."""
+
+    @abstractmethod
     def _get_required_sources(self) -> PeerSet:
         """Return the peers whose silence blocks a round."""
 
@@ -101,6 +105,8 @@ class Backfill(ABC):
             self._outbox.count_mark(Mark.REPAIR_ABANDONED)
         else:
             self._blocked[number] = None
+            if silent is not None:
+                self._discard_search(number)
 
     def _find_unsearched_round(self) -> int | None:
         stop = self._get_stop_round()

@@ -35,6 +35,9 @@ class LabelRepair(Backfill):
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         return self._labels.get_silent_sources(number)
 
+    def _discard_search(self, number: int) -> None:
+        self._labels.discard_search(number)
+
     def _get_required_sources(self) -> PeerSet:
         """The sources are the servers, and the other peers while they are connected."""
         return self._history.epoch.registry.indices

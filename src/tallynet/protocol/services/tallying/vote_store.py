@@ -284,10 +284,20 @@ class VoteStore:
         return Fetch(
             self._environment,
             self._detector,
-            lambda: itertools.chain(cell.iterate_leaders(height), self.iterate_repairers(cell)),
+            lambda: self._iterate_closed_set_sources(cell),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
             lambda: self.report_loss(cell, self.get_silent_sources(cell) or NO_PEERS),
         )
+
+    def _iterate_closed_set_sources(self, cell: Cell) -> Iterator[int]:
+        """Once the round is final, thousands of phones must not precede its repairers."""
+        leaders = cell.iterate_leaders(self.epoch.height)
+        if self.custody.is_final:
+            current = self._history.epoch
+            servers = PeerSet.from_mask(current.layout.placement.is_dialable)
+            sources = servers | (cell.rule.members & current.registry.indices)
+            leaders = filter(sources.__contains__, leaders)
+        return itertools.chain(leaders, self.iterate_repairers(cell))
 
     def _read_closed_set(self, cell_index: int) -> Admissions | None:
         cells = self.epoch.layout.cells

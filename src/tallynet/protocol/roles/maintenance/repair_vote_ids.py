@@ -1,0 +1,84 @@
+"""A few of today's servers, its *archivists*, store the vote ids of each expired round."""
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.vote_ids import read_vote_ids, write_vote_ids
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.repairers import ARCHIVIST_COUNT, iterate_archivists
+from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+
+class VoteIdRepair(Backfill):
+    def __init__(
+        self, environment: Environment, disk: Disk, history: History, height_states: HeightStates
+    ) -> None:
+        super().__init__(environment)
+        self._index = environment.identity.index
+        self._disk = disk
+        self._history = history
+        self._height_states = height_states
+        self._unsynced_rounds: list[int] = []
+        self._repairers = history.epoch.layout.repairers
+
+    def handle_decisions(self) -> None:
+        previous, current = self._repairers, self._history.epoch.layout.repairers
+        self._repairers = current
+        if current - previous:  # a server that was absent may have what the others lack
+            self.restart_searches(includes_lost=True)
+        had_all_rounds = self._index in previous and len(previous) <= ARCHIVIST_COUNT
+        if current != previous and not had_all_rounds:
+            self._cursor = 1
+
+    def _get_stop_round(self) -> int:
+        return self._history.first_retained_round
+
+    def _has_round(self, number: int) -> bool:
+        return not self._find_missing_voters(number)
+
+    def _fetch_round(self, number: int) -> None:
+        store, cells = self._list_missing_cells(number)
+        closed_sets = filter(None, [store.fetch_closed_set(cell) for cell in cells])
+        members = self._history.epoch.registry.members
+        if added := {v: item for items in closed_sets for v, item in items.items() if v in members}:
+            height = store.epoch.height
+            write_vote_ids(self._disk, height, read_vote_ids(self._disk, height) | added)
+            self._unsynced_rounds.append(number)
+            self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
+            self._clock.schedule_check(self._clock.now)
+
+    def _get_silent_sources(self, number: int) -> PeerSet | None:
+        store, cells = self._list_missing_cells(number)
+        silent = NO_PEERS
+        for cell in cells:
+            if (peers := store.get_silent_sources(cell)) is None:
+                return None
+            silent |= peers
+        return silent
+
+    def _discard_search(self, number: int) -> None:
+        self._height_states.unload_height(self._history.get_last_height(number))
+
+    def _get_required_sources(self) -> PeerSet:
+        """A server that is absent keeps what it has, and is asked when it returns."""
+        layout = self._history.epoch.layout
+        return PeerSet.from_mask(layout.placement.is_dialable) & (layout.reachable | layout.leaving)
+
+    def _list_unsynced_rounds(self) -> list[int]:
+        """Omit a round that has just expired: its closed sets stay until its row is fsynced."""
+        return self._unsynced_rounds
+
+    def _find_missing_voters(self, number: int) -> PeerSet:
+        history, height = self._history, self._history.get_last_height(number)
+        if self._index not in iterate_archivists(history.epoch.layout, height):
+            return NO_PEERS
+        voters = history.get_final(number)[1].participants & history.epoch.registry.indices
+        return voters - PeerSet.from_indices(read_vote_ids(self._disk, height))
+
+    def _list_missing_cells(self, number: int) -> tuple[VoteStore, list[Cell]]:
+        store = self._height_states.get_store(self._history.get_last_height(number))
+        voters = self._find_missing_voters(number)
+        return store, [cell for cell in store.epoch.layout.cells if cell.voters & voters]
