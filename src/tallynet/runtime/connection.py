@@ -94,6 +94,7 @@ class Connection(asyncio.Protocol):
         self.local_address = ""  # set on an outbound connection
         self.is_connected = False
         self.is_refused = False  # by the remote host, on which no process listens
+        self.has_received_eof = False
         self.is_closing = False
         self._owner = owner
         self._loop = asyncio.get_running_loop()
@@ -191,6 +192,7 @@ class Connection(asyncio.Protocol):
             self._start_progress_timer()
 
     def eof_received(self) -> None:
+        self.has_received_eof = True
         self._end_connection(None if self._has_remote_closed else "closed by the remote side")
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -277,7 +277,8 @@ class Transport:
         if (link := self._links.get(connection.peer)) is None:
             return
         if connection in link.established and failure is not None:
-            self._fail_link(link, failure)
+            # No dial can confirm the exit of an outbound-only peer, so its FIN counts as a refusal.
+            self._fail_link(link, failure, connection.has_received_eof and not link.is_dialable)
             return
         if connection is link.dial:
             link.dial = None

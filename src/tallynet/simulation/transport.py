@@ -81,7 +81,7 @@ class Transport:
         sockets, self._sockets, self.process = self._sockets, {}, None
         for socket in sockets.values():
             socket.is_open = False
-            self._send_reset(socket)
+            self._send_reset(socket, is_refused=not self._is_dialable)
 
     def suspend(self, is_silent: bool) -> None:
         """Like `stop`, but the process is paused, and later finds that its connections failed."""
@@ -349,17 +349,17 @@ class Transport:
             del self._sockets[socket.peer.index]
             self._network.report_failure(self.process, socket.peer.index, is_refused)
 
-    def _send_reset(self, socket: _Socket) -> None:
+    def _send_reset(self, socket: _Socket, is_refused: bool = False) -> None:
         """The reset follows the frames that are in transit."""
         if socket.remote is not None and self._can_reach(remote := socket.peer):
             now = self._scheduler.now
             time = max(now + self.link.delay + remote.link.delay, socket.arrival_time + 1e-6)
-            self._scheduler.call_later(time - now, remote._receive_reset, socket.remote)
+            self._scheduler.call_later(time - now, remote._receive_reset, socket.remote, is_refused)
 
-    def _receive_reset(self, socket: _Socket) -> None:
+    def _receive_reset(self, socket: _Socket, is_refused: bool) -> None:
         now = self._scheduler.now
         delay = self.link.receive_packets(now, HEADER_BYTES) - now
-        self._scheduler.call_later(delay, self._fail_socket, socket)
+        self._scheduler.call_later(delay, self._fail_socket, socket, is_refused)
 
     def _schedule_eviction(self) -> None:
         if len(self._sockets) > self._max_link_count and not self._is_eviction_scheduled:
