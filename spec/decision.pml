@@ -5,6 +5,38 @@
 
 #include "common.pml"
 
+/* Rollbacks that the peer detects: by its witness, or only as a copy of its peer directory. */
+#ifndef RESTORE_PEERS
+#define RESTORE_PEERS 0
+#endif
+#ifndef COPY_PEERS
+#define COPY_PEERS 0
+#endif
+
+/* WITH_DUPLICATE_KEY: a second process, with a disk of its own, answers as peer 0. The previous
+ * decision names the incarnation of the first. A restart that keeps an incarnation changes nothing
+ * in this model, so every configuration covers it. */
+#ifdef WITH_DUPLICATE_KEY
+#define DISKS (N + 1)
+#else
+#define DISKS N
+#endif
+#define INDEX (peer % N)
+
+/* With LOST_PEERS, the last proposer has the operator's recovery order, which names them. */
+#ifdef LOST_PEERS
+#define SURVIVORS (ALL_PEERS & ~LOST_PEERS)
+#ifdef BUG_RECOVERY_BY_MAJORITY
+#define IS_RECOVERY_QUORUM (COUNT(ANSWERED(P.answers) & SURVIVORS) >= MAJORITY(SURVIVORS))
+#else
+#define IS_RECOVERY_QUORUM ((ANSWERED(P.answers) & SURVIVORS) == SURVIVORS)
+#endif
+#define HAS_QUORUM \
+    (proposer == BALLOTS - 1 -> IS_RECOVERY_QUORUM : IS_QUORUM(P.answers, ALL_PEERS))
+#else
+#define HAS_QUORUM IS_QUORUM(P.answers, ALL_PEERS)
+#endif
+
 #define OWN_DECISION(proposer) ((proposer) + 1)
 
 #ifdef BUG_BALLOT_REUSED
@@ -28,18 +60,19 @@ typedef Acceptor {
     byte promised_ballot;
     byte accepted_ballot;
     byte decision;
-    bool has_wiped_marker
+    bool has_wiped_marker;
+    bool has_copied_marker
 }
 
 Proposer proposers[BALLOTS];
-Acceptor acceptors[N];
+Acceptor acceptors[DISKS];
 byte chosen_decision; /* for the property only */
 
 #define A acceptors[peer]
 
 inline handle_promise(proposer) {
     TRACE_ANSWER(A.status);
-    record_answer(P.answers, peer, A.status);
+    record_answer(P.answers, INDEX, A.status);
 #ifndef BUG_NO_ADOPTION
     if
     :: A.accepted_ballot > P.highest_ballot ->
@@ -58,9 +91,9 @@ inline handle_accept(proposer) {
 
 inline handle_accepted(proposer) {
     TRACE_ANSWER(A.status);
-    record_answer(P.answers, peer, A.status);
+    record_answer(P.answers, INDEX, A.status);
     if
-    :: IS_QUORUM(P.answers, ALL_PEERS) ->
+    :: HAS_QUORUM ->
         printf("proposer %d learns decision %d\n", proposer, P.decision);
         assert(chosen_decision == NONE || chosen_decision == P.decision);
         chosen_decision = P.decision;
@@ -95,14 +128,15 @@ inline deliver_request(proposer) {
 
 inline restart_process() {
     printf("peer %d starts a new process\n", peer);
-    A.status = (A.has_wiped_marker -> WIPED : SUSPECT)
+    A.status = (A.has_wiped_marker -> WIPED : (A.has_copied_marker -> COPIED : SUSPECT))
 }
 
 inline erase_disk() {
     A.promised_ballot = NONE;
     A.accepted_ballot = NONE;
     A.decision = NONE;
-    A.has_wiped_marker = false
+    A.has_wiped_marker = false;
+    A.has_copied_marker = false
 }
 
 /* Install any disk that the requests so far could have produced, which includes every copy. */
@@ -133,7 +167,25 @@ proctype run_acceptor(byte peer) {
 #ifdef BUG_ANSWER_BEFORE_FSYNC
     :: d_step { CONTAINS(RESTART_PEERS, peer); erase_disk(); restart_process() }
 #endif
+#ifdef BUG_INCARNATION_WITHOUT_PROOF
+    :: atomic { CONTAINS(ROLLBACK_PEERS, peer); restore_copy() }
+#else
     :: atomic { CONTAINS(ROLLBACK_PEERS, peer); restore_copy(); restart_process() }
+#endif
+    :: atomic {
+        CONTAINS(RESTORE_PEERS, peer);
+        restore_copy();
+#ifndef BUG_RESTORE_IS_RESTART
+        A.has_wiped_marker = true;
+#endif
+        restart_process()
+    }
+    :: atomic {
+        CONTAINS(COPY_PEERS, peer);
+        restore_copy();
+        A.has_copied_marker = true;
+        restart_process()
+    }
     :: d_step {
         CONTAINS(WIPE_PEERS, peer);
         printf("peer %d is wiped\n", peer);
@@ -148,7 +200,7 @@ proctype run_acceptor(byte peer) {
 
 proctype run_proposer(byte proposer) {
     d_step {
-        P.phase == PREPARING && IS_QUORUM(P.answers, ALL_PEERS);
+        P.phase == PREPARING && HAS_QUORUM;
         P.decision = (P.decision == NONE -> OWN_DECISION(proposer) : P.decision);
         P.highest_ballot = NONE;
         clear_answers(P.answers);
@@ -163,6 +215,9 @@ init {
         proposers[0].phase = FIRST_PROPOSER_PHASE;
         proposers[0].decision = OWN_DECISION(0);
         for (index : 1 .. BALLOTS - 1) { run run_proposer(index) }
-        for (index : 0 .. N - 1) { run run_acceptor(index) }
+#if defined(WITH_DUPLICATE_KEY) && !defined(BUG_UNNAMED_INCARNATION_IS_FRESH)
+        acceptors[N].status = SUSPECT;
+#endif
+        for (index : 0 .. DISKS - 1) { run run_acceptor(index) }
     }
 }

@@ -21,7 +21,14 @@ from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
 from tallynet.protocol.interface import RoundRecord
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
-from tallynet.runtime.api.bodies import Attendance, ErrorBody, MemberList, MembershipRequest
+from tallynet.runtime.api.bodies import (
+    Attendance,
+    ErrorBody,
+    MemberList,
+    MembershipRequest,
+    RecoveryRequest,
+    RecoveryResult,
+)
 from tallynet.runtime.api.bodies import PeerStatus as PeerStatus
 from tallynet.runtime.api.deadline_socket import DeadlineSocket
 from tallynet.runtime.api.proof import (
@@ -279,6 +286,12 @@ class Client:
         """The status has the sequence of the last one once a decision has applied them."""
         body = msgspec.json.encode(MembershipRequest([], list(orders)))
         self._send_request("POST", "/v1/membership", {}, body)
+
+    def submit_recovery(self, request: RecoveryRequest, timeout: float = 60.0) -> int:
+        """Return the peer's height once it is above that of the operator's order."""
+        body = msgspec.json.encode(request)
+        _, content = self._send_request("POST", "/v1/recovery", {"timeout": timeout}, body)
+        return self._parse_response(content, msgspec.json.Decoder(RecoveryResult).decode).height
 
     def get_members(self) -> MemberList:
         """Return the registered peers, each with the last round that counts its vote."""

@@ -1,10 +1,14 @@
-"""A real phone whose servers are restored from a backup, and decide a round again."""
+"""A real phone whose servers are restored from a backup, recovered, and decide a round again."""
 
 import shutil
 import signal
 
+import msgspec
 import numpy as np
 
+from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.protocol.records.signatures import sign_change
+from tallynet.runtime.api.bodies import RecoveryRequest
 from tests.cluster.support import wait_until
 from tests.runtime.processes import (
     CLASS_COUNT,
@@ -42,7 +46,16 @@ def test_phone_of_the_abandoned_chain_is_not_counted_and_says_why(tmp_path):
             peer.kill()
             shutil.rmtree(peer.path / "state")
             (peer.path / "backup").rename(peer.path / "state")
-        start_peers(servers)
+        for peer in servers:
+            peer.start()
+        for peer in servers:
+            peer.wait_for_state("catching_up")
+        digest = network.genesis.compute_digest()
+        order = sign_change(RecoveryOrder(1, 0, ()), network.operator_key.private_key, digest)
+        body = msgspec.json.encode(RecoveryRequest(order, []))
+        assert servers[0].send_request("POST", "/v1/recovery", body).status == 200
+        for peer in servers:
+            peer.wait_for_state()
         assert run_round(servers, 1, [2] * 4)[1] == {build_vote(2)}
 
         phone.process.send_signal(signal.SIGCONT)

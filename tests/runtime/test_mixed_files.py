@@ -20,7 +20,14 @@ from tallynet.runtime.database import DATABASE_NAME, Owner
 from tallynet.runtime.state_directory import open_storage
 from tests.runtime.databases import OWNER, execute_statement, open_database, write_batch
 from tests.runtime.support import run_async
-from tests.runtime.test_storage_faults import COUNTER_NAME, WAL_NAME, read_state, store_rows
+from tests.runtime.test_storage_faults import (
+    COUNTER_NAME,
+    NEVER_WIPED,
+    ROWS,
+    WAL_NAME,
+    read_state,
+    store_rows,
+)
 
 STORED_PEER_PATH = Path(__file__).parents[1] / "formats/version_1/peer"
 STORED_OWNER = Owner(
@@ -136,3 +143,20 @@ async def test_interrupted_repair_keeps_a_database_and_its_wal_together(tmp_path
     read_state(state_path)
     (damaged_path,) = state_path.glob("damaged-*")
     assert {DATABASE_NAME, WAL_NAME} <= set(os.listdir(damaged_path))
+
+
+@pytest.mark.parametrize("damage", [(b"SQLite format", b"SQLiTe format"), (b"CREATE", b"CREATD")])
+@run_async
+async def test_damage_to_the_first_page_loses_no_row(tmp_path, damage):
+    await store_rows(state_path := tmp_path / "state")
+    path = state_path / DATABASE_NAME
+    path.write_bytes(path.read_bytes().replace(*damage))
+    assert read_state(state_path) == (set(), NEVER_WIPED)
+
+
+@run_async
+async def test_truncated_file_keeps_the_rows_of_its_remaining_pages(tmp_path):
+    await store_rows(state_path := tmp_path / "state")
+    os.truncate(state_path / DATABASE_NAME, (state_path / DATABASE_NAME).stat().st_size - 4_096)
+    lost_keys, _ = read_state(state_path)
+    assert 0 < len(lost_keys) < len(ROWS) / 2

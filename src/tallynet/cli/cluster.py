@@ -16,6 +16,7 @@ from tallynet.cli.options import (
     SECONDS,
     pass_cluster,
 )
+from tallynet.cli.recover import recover_without_quorum
 from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
@@ -39,6 +40,9 @@ MIN_ADVISED_ACCEPTOR_COUNT = 5
 @click.group()
 def cluster() -> None:
     """Create, start, inspect and stop the peers of a network."""
+
+
+cluster.add_command(recover_without_quorum)
 
 
 @cluster.command("init")

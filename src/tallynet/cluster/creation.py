@@ -16,11 +16,14 @@ from tallynet.cluster.manifest import (
 )
 from tallynet.cluster.roster import UNSPECIFIED_HOSTS, RosterEntry, validate_reachability
 from tallynet.cluster.space import GenesisWriter, require_space
+from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
 from tallynet.runtime.files import PUBLIC_FILE_MODE, stage_directory, write_new_file
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
+from tallynet.runtime.witness import create_boot_record
 
 
 def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
@@ -67,4 +70,7 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
         write_ledger(staging_path, Ledger())
         write_new_file(staging_path / OPERATOR_KEY_NAME, operator_key.private_key)
         write_new_file(staging_path / GENESIS_NAME, genesis.encoded, PUBLIC_FILE_MODE)
+    acceptors = [member.index for member in members if not member.is_intermittent]
+    for index in acceptors if len(acceptors) <= MAX_NAMED_ACCEPTOR_COUNT else ():
+        create_boot_record(directory / peers[index].directory, Owner(genesis_digest, index))
     return load_cluster(directory)

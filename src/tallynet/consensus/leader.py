@@ -13,10 +13,11 @@ class Leader:
         self.prepare = Prepare(ballot, known_log.version)
         self.is_prepared = False
         self.promised = Responders()
+        self.incarnations: dict[int, int] = {}  # by acceptor
         self.entries: tuple[bytes, ...] = ()
         self.commit_length = 0
         self.higher_ballot: Ballot | None = None  # set once this ballot is preempted
-        self._rule = rule
+        self.rule = rule
         self._newest_log = known_log
         self._accepted: dict[int, Responders] = {}  # by log length, above `commit_length`
 
@@ -28,18 +29,19 @@ class Leader:
         if reply.newer_log is not None and reply.newer_log.version > self._newest_log.version:
             self._newest_log = reply.newer_log
         self.promised |= reply.responders
+        self.incarnations.update(reply.incarnations)
         for length in self._accepted:
             if length <= reply.length:
                 self._accepted[length] |= reply.responders
 
     def check_quorums(self, unreachable: PeerSet) -> None:
         """Update `is_prepared` and `commit_length` from the replies so far."""
-        if not self.is_prepared and self._rule.is_quorum(self.promised, unreachable):
+        if not self.is_prepared and self.rule.is_quorum(self.promised, unreachable):
             self.is_prepared = True
             for entry in self._newest_log.entries:
                 self.append_entry(entry)
         for length, responders in list(self._accepted.items()):
-            if not self._rule.is_quorum(responders, unreachable):
+            if not self.rule.is_quorum(responders, unreachable):
                 break
             self.commit_length = length
             del self._accepted[length]
@@ -54,7 +56,5 @@ class Leader:
 
     def is_blocked(self, unreachable: PeerSet) -> bool:
         """Return whether every reachable member has replied, and they are not a quorum."""
-        has_all_replies = self._rule.members <= self.promised.members | unreachable
-        return has_all_replies and not self._rule.is_quorum(
-            self.promised - unreachable, unreachable
-        )
+        has_all_replies = self.rule.members <= self.promised.members | unreachable
+        return has_all_replies and not self.rule.is_quorum(self.promised - unreachable, unreachable)

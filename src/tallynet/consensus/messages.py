@@ -8,6 +8,7 @@ from tallynet.consensus.peer_set import PeerIndex
 from tallynet.consensus.quorum import Responders
 
 Natural = Annotated[int, Meta(ge=0, le=2**62)]
+Incarnations = tuple[tuple[PeerIndex, Natural], ...]  # (acceptor, incarnation), in ascending order
 
 
 class Ballot(NamedTuple):
@@ -57,6 +58,7 @@ class Reply(Struct, frozen=True, array_like=True):
     length: Natural = 0
     newer_log: Log | None = None
     higher_ballot: Ballot | None = None  # promised by an acceptor that refused the request
+    incarnations: Incarnations = ()  # of those responders to a Prepare that a decision may name
 
     def merge(self, other: "Reply") -> "Reply":
         """Combine two replies to one request. The operation is idempotent and commutative."""
@@ -68,4 +70,5 @@ class Reply(Struct, frozen=True, array_like=True):
             min(lengths, default=0),
             max(logs, key=lambda log: log.version, default=None),
             max(filter(None, (self.higher_ballot, other.higher_ballot)), default=None),
+            tuple(sorted({*self.incarnations, *other.incarnations})),
         )

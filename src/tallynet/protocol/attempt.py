@@ -56,6 +56,7 @@ from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.voter.outbound_connections import OutboundConnections
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
@@ -230,6 +231,12 @@ class Attempt:
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
+    def describe_disk(self) -> str:
+        return self._freshness.describe_disk(self.epoch)
+
+    def submit_recovery(self, plan: RecoveryPlan) -> str:
+        return self._proposer.submit_recovery(plan)
+
     def announce_decision(self, decision_hash: bytes) -> None:
         """Both relay parents may be lost, so delegates tell their voters, and leaders holders."""
         if self._is_decided:
@@ -301,7 +308,9 @@ class Attempt:
         key = self._freshness.has_proof and height > BOOTSTRAP_HEIGHT
         if leader is not None and self._retries.should_transmit(key, leader):
             peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
-            self._outbox.send_message(leader, FreshnessRequest(height, self._nonce, 0, peers))
+            incarnations = self._freshness.list_incarnations(self.epoch)
+            request = FreshnessRequest(height, self._nonce, 0, peers, incarnations)
+            self._outbox.send_message(leader, request)
 
     def _handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level < self._router.top_level:

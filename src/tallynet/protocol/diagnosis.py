@@ -3,7 +3,11 @@
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
-from tallynet.protocol.records.progress import Progress, describe_missing_quorum
+from tallynet.protocol.records.progress import (
+    UNTRUSTED_QUORUM_PREFIX,
+    Progress,
+    describe_missing_quorum,
+)
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
@@ -44,9 +48,12 @@ def diagnose_round(
     elif not attempt.is_ready:
         cause = "catching_up"
         reason = "this peer is waiting for a quorum to confirm the newest decision"
+        reason = "; ".join(filter(None, (reason, attempt.describe_disk())))
     elif report is None:
         reason = "the round is waiting for votes; no count has reached this peer"
-    elif (report.progress.reachable_count or decision_quorum) < decision_quorum:
+    elif (report.progress.reachable_count or decision_quorum) < decision_quorum or (
+        report.progress.reason.startswith(UNTRUSTED_QUORUM_PREFIX)
+    ):
         return "no_quorum", report.progress
     else:
         return ("deciding" if report.is_sealed else cause), report.progress

@@ -24,6 +24,7 @@ from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
@@ -59,6 +60,7 @@ from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
+from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
@@ -82,6 +84,7 @@ class Peer:
         read_unix_time: Callable[[], float] | None = None,
         retained_label_count: int | None = None,
         contacts: Sequence[int] = (),
+        origin: DiskOrigin = DiskOrigin.UNVERIFIED,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
         self._random = random = Random(seed)
@@ -101,7 +104,7 @@ class Peer:
 
         self._detector = detector = FailureDetector(environment, get_height)
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
-        self._freshness = Freshness(environment, disk, get_height)
+        self._freshness = Freshness(environment, disk, get_height, origin)
         self._conflicts = ChainConflicts(environment, detector, random, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
@@ -233,6 +236,13 @@ class Peer:
             self._repair.check_timeouts()
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
+    def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
+        """Return what keeps the verified order from taking effect at this height, if anything."""
+        self._clock.advance_time(now)
+        if self._attempt is None:
+            return "this peer is not registered, or lacks the labels of its last final round"
+        return self._attempt.submit_recovery(plan)
+
     def has_effects(self, deadline: float) -> bool:
         """Return whether `collect_effects` has more to report than the known `deadline`."""
         has_work = self._outbox.has_effects or self._disk.has_batch or bool(self._chosen_hash)
@@ -266,6 +276,11 @@ class Peer:
     def is_ready(self) -> bool:
         is_confirmed = self._attempt is not None and self._attempt.is_ready
         return is_confirmed and not self._conflicts.is_diverged
+
+    @property
+    def is_proposer_candidate(self) -> bool:
+        epoch = self._history.epoch
+        return self._identity.index in epoch.layout.iterate_proposers(epoch.height)
 
     @property
     def conflicting_peers(self) -> PeerSet:

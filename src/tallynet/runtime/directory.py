@@ -23,6 +23,7 @@ from tallynet.runtime.files import (
     sync_tree,
 )
 from tallynet.runtime.keys import derive_peer_public_key
+from tallynet.runtime.witness import WITNESS_NAME
 
 CONFIG_FORMAT_VERSION = 1
 CONFIG_NAME = "peer.json"
@@ -91,6 +92,7 @@ def write_peer_files(
     state_path.mkdir(PRIVATE_DIRECTORY_MODE)
     owner = Owner(genesis_digest, config.member.index)
     create_file(state_path / DATABASE_NAME, build_database_image(owner, build_initial_batch()))
+    create_file(path / WITNESS_NAME, b"")
     create_file(path / KEY_NAME, private_key)
     create_file(path / CONFIG_NAME, encode_document(config))
 

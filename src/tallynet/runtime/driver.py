@@ -55,6 +55,7 @@ class Driver(PeerDriver):
             read_unix_time=time.time,
             retained_label_count=directory.config.retained_label_rounds,
             contacts=[contact.index for contact in directory.contacts],
+            origin=storage.origin,
         )
         super().__init__(peer)
         self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))

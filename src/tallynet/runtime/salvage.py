@@ -1,12 +1,14 @@
 """Copies the intact rows of a damaged database to a new one."""
 
 import contextlib
+import shutil
 import sqlite3
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
+from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY
 from tallynet.protocol.interface import WriteBatch
 from tallynet.runtime.database import (
     DATABASE_FORMAT_VERSION,
@@ -17,6 +19,7 @@ from tallynet.runtime.database import (
     Header,
     Owner,
     RowKey,
+    build_database_image,
     commit_batch,
     connect_database,
     create_table,
@@ -26,9 +29,11 @@ from tallynet.runtime.database import (
     translate_errors,
     write_rows,
 )
+from tallynet.runtime.files import create_staging_directory
 
 # SQLite answers this from the index of the primary key, which is a second copy of every key.
 _SELECT_KEYS = "SELECT kind, number, name FROM entries ORDER BY kind, number, name"
+_PAGE_SIZE_FIELD, _PAGE_COUNT_FIELD = slice(16, 18), slice(28, 32)  # of the SQLite file header
 
 
 def salvage_database(
@@ -39,8 +44,10 @@ def salvage_database(
     Return the number of lost rows. It is None if they are unknown, and the peer then counts as one
     that has lost its disk, although it keeps the other rows.
     """
-    main_commit_count = read_main_commit_count(source, owner)
     with contextlib.ExitStack() as resources:
+        if not _has_intact_row(source):
+            source = resources.enter_context(_copy_with_new_schema(source, owner))
+        main_commit_count = read_main_commit_count(source, owner)
         target = resources.enter_context(contextlib.closing(sqlite3.connect(destination)))
         target.executescript("PRAGMA journal_mode = MEMORY; PRAGMA fullfsync = ON; BEGIN")
         create_table(target)
@@ -53,20 +60,44 @@ def salvage_database(
             target.execute("DELETE FROM entries WHERE kind = ? AND number = ? AND name = ?", key)
             return None if row is None else bytes(row[-1])
 
-        lost_keys, rows = None, {}
+        lost_keys, rows, stamp = None, {}, ""
         if content := take_value(HEADER_KEY):
             header = decode_header(source, content, owner)
             is_mixed = header.lacks_checkpoint(main_commit_count)
             if header.commit_count >= commit_count and not is_mixed:
                 lost_keys = reader.find_lost_keys(header.row_count + 1)
-            commit_count = max(commit_count, header.commit_count)
+            commit_count, stamp = max(commit_count, header.commit_count), header.stamp
+        if lost_keys is not None and DISK_RECORD_KEY in lost_keys:
+            lost_keys = None  # it may have said that the disk is a copy
         if (marker := take_value(WIPED_HEIGHT_KEY)) and lost_keys is not None:
             rows[WIPED_HEIGHT_KEY] = raise_wiped_height(marker, reader.intact_keys, lost_keys)
         row_count = target.execute("SELECT count(*) FROM entries").fetchone()[0] + len(rows)
-        header = Header(DATABASE_FORMAT_VERSION, owner, row_count, commit_count)
+        header = Header(DATABASE_FORMAT_VERSION, owner, row_count, commit_count, stamp=stamp)
         commit_batch(target.cursor(), WriteBatch(rows, {}), header)
         target.execute("PRAGMA journal_mode = WAL")
     return None if lost_keys is None else len(lost_keys)
+
+
+def _has_intact_row(path: Path) -> bool:
+    with contextlib.closing(_IntactRowReader(path)) as reader:
+        return next(reader.iterate_rows(), None) is not None
+
+
+@contextlib.contextmanager
+def _copy_with_new_schema(path: Path, owner: Owner) -> Iterator[Path]:
+    """SQLite reads no row if page 1 is damaged, or counts more pages than the file has.
+
+    That page holds only the file header and the schema, which are the same in every database.
+    """
+    image = build_database_image(owner, WriteBatch({}, {}))
+    page = bytearray(image[: int.from_bytes(image[_PAGE_SIZE_FIELD])])
+    page[_PAGE_COUNT_FIELD] = bytes(4)  # SQLite then takes the size of the file
+    with create_staging_directory(path.parent, path) as staging_path:
+        with shutil.copyfile(path, staging_path / path.name).open("r+b") as file:
+            file.write(page)
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copyfile(f"{path}-wal", staging_path / f"{path.name}-wal")
+        yield staging_path / path.name
 
 
 class _IntactRowReader:

@@ -12,6 +12,8 @@ from typing import Any
 import uvloop
 
 from tallynet.errors import OperatorError
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.runtime.api.application import serve_api
 from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavailableError
 from tallynet.runtime.descriptors import raise_descriptor_limit
@@ -58,7 +60,7 @@ async def serve_until_cancelled(
     """
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     locked_state = directory.path.stat()
-    storage = open_storage(directory.state_path, owner)
+    storage = _open_witnessed_storage(directory, owner, 0)
     while True:
         try:
             with contextlib.closing(storage):
@@ -69,6 +71,19 @@ async def serve_until_cancelled(
         storage = await _reopen_storage(directory, locked_state, owner, storage.commit_count)
 
 
+def _open_witnessed_storage(directory: PeerDirectory, owner: Owner, commit_count: int) -> Storage:
+    with contextlib.ExitStack() as resources:
+        storage = open_storage(directory.state_path, owner, commit_count)
+        resources.callback(storage.close)
+        storage.attach_witness(has_boot_record=not directory.config.member.is_intermittent)
+        resources.pop_all()
+    if storage.origin is DiskOrigin.COPIED:
+        log_info("directory_copied")
+    elif storage.origin is DiskOrigin.RESTORED and storage.read_row(WIPED_HEIGHT_KEY) is not None:
+        log_warning("database_restored", reason="it lacks commits that this peer has made")
+    return storage
+
+
 async def _reopen_storage(
     directory: PeerDirectory, locked_state: os.stat_result, owner: Owner, commit_count: int
 ) -> Storage:
@@ -77,7 +92,7 @@ async def _reopen_storage(
         if not (directory.path.exists() and os.path.samestat(directory.path.stat(), locked_state)):
             raise OperatorError(f"{directory.path} was deleted, moved or replaced")
         try:
-            return open_storage(directory.state_path, owner, commit_count)
+            return _open_witnessed_storage(directory, owner, commit_count)
         except StorageUnavailableError as error:
             log_warning("storage_unavailable", reason=str(error))
 

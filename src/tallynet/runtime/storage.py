@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
@@ -28,6 +29,7 @@ from tallynet.runtime.database import (
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
+from tallynet.runtime.witness import Witness
 from tallynet.runtime.writer_thread import WriterThread
 
 MAX_WAL_BYTES = 4 * 2**20
@@ -51,10 +53,14 @@ class Storage:
     def __init__(self, path: Path, owner: Owner, minimum_commit_count: int) -> None:
         self._path = path
         self._owner = owner
+        self._witness: Witness | None = None
+        self._witnessed_count = 0  # later commits count on from it, so no count is used twice
+        self.origin = DiskOrigin.UNVERIFIED
         # Always a subset of the committed keys: a key is added after the commit that stores it,
         # and removed before the commit that deletes it.
         self._index = KeyIndex()
         with contextlib.ExitStack() as resources, translate_errors(path):
+            self._witness_resources = resources.enter_context(contextlib.ExitStack())
             self._counter = resources.enter_context(contextlib.closing(CommitCounter(path)))
             verify_file_version(path)
             main_commit_count = read_main_commit_count(path, owner)
@@ -64,7 +70,7 @@ class Storage:
             resources.callback(self._reader.close)
             # `Connection.execute` creates a cursor, and keeps references to up to 200 dead ones.
             self._read_cursor = resources.enter_context(contextlib.closing(self._reader.cursor()))
-            header = self._verify_database(main_commit_count)
+            header = self._first_header = self._verify_database(main_commit_count)
             self._decided_height = self._index.find_last_number(Table.DECISION)
             self._verify_commit_count(header, minimum_commit_count)
             self.commit_count = self._checkpoint_count = header.commit_count
@@ -83,6 +89,14 @@ class Storage:
     def close(self) -> None:
         """Wait for a running commit, then close the database."""
         self._resources.close()
+
+    def attach_witness(self, has_boot_record: bool) -> None:
+        """Determine `origin`, and record each later commit outside `state/` too."""
+        with translate_errors(self._path):
+            witness = self._witness = Witness(self._path.parent, self._owner, has_boot_record)
+            self._witness_resources.callback(witness.close)
+            self.origin = witness.classify_database(self._first_header, self._decided_height)
+            self._witnessed_count = witness.read_commit_count()
 
     def read_row(self, key: Key) -> bytes | None:
         if not self._index.has_key(*key):
@@ -118,13 +132,15 @@ class Storage:
         ]
         row_count = self._index.key_count + len(new_keys)
         heights = (key.number for key in batch.rows if key.table is Table.DECISION)
-        record = CommitRecord(self.commit_count + 1, max([self._decided_height, *heights]))
+        commit_count = max(self.commit_count, self._witnessed_count) + 1
+        record = CommitRecord(commit_count, max([self._decided_height, *heights]))
         header = Header(
             DATABASE_FORMAT_VERSION,
             self._owner,
             row_count,
             record.commit_count,
             self._checkpoint_count,
+            "" if self._witness is None else self._witness.stamp,
         )
 
         def commit() -> None:
@@ -136,6 +152,8 @@ class Storage:
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
                 self._counter.write_record(record)
+                if self._witness is not None:
+                    self._witness.write_record(record)
                 self._run_due_checkpoint(record.commit_count)
 
         def finish_write(error: Exception | None) -> None:

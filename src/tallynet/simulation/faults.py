@@ -7,6 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Table, VoteState, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.dispersal import Admission, StoreFragments
@@ -25,6 +26,7 @@ from tallynet.simulation.storage import Storage
 _TRIGGERS: list[type | Table] = [*FAULT_TYPES, *[*Table] * 5]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
+_ROLLBACK_ORIGINS = (*4 * [DiskOrigin.UNVERIFIED], DiskOrigin.COPIED, DiskOrigin.RESTORED)
 _MAX_SNAPSHOT_COUNT = 6  # for each node
 _MAX_JOIN_COUNT = 4
 _MAX_PARTIAL_PEER_COUNT = 12
@@ -178,6 +180,7 @@ class FaultInjector:
             node = self._simulation.nodes[peer]
             if node.process is not None:
                 node.stop_process(is_batch_kept=self._random.random() < 0.3)
+                node.has_boot_record = self._random.random() < 0.7  # from its next commit on
                 self._call_later(duration + self._random.random() * spread, node.start_process)
                 if self._random.random() < 0.5:  # its frames in transit are lost too
                     self._cut_off([peer], self._scenario.max_latency_seconds)
@@ -187,6 +190,8 @@ class FaultInjector:
         if node.process is not None:
             self._simulation.network.transports[node.index].is_silent = True
             self._crash_node(node)
+            if node.storage.origin is DiskOrigin.CURRENT:
+                node.storage.origin = DiskOrigin.UNVERIFIED
 
     def _pause_node(self, node: Node) -> None:
         if node.process is not None:
@@ -232,8 +237,14 @@ class FaultInjector:
             self._simulation.hooks.add_note(f"peer {node.index} loses its disk")
             self._simulation.wipe_peer(node.index)
         else:
-            self._simulation.hooks.add_note(f"peer {node.index} goes back to height {height}")
-            node.replace_storage(snapshot.copy_contents())
+            storage = snapshot.copy_contents()
+            if storage.origin is DiskOrigin.UNVERIFIED:
+                storage.origin = self._random.choice(_ROLLBACK_ORIGINS)
+            if storage.origin is DiskOrigin.RESTORED:
+                storage.lost_height = self._simulation.chain.reached_heights[node.index]
+            note = f"peer {node.index} goes back to height {height}, as {storage.origin.name}"
+            self._simulation.hooks.add_note(note)
+            node.replace_storage(storage)
         self._call_later(self._draw_duration() / 4, node.start_process)
         return True
 

@@ -7,6 +7,7 @@ from typing import Any
 
 from tallynet.consensus.messages import NO_BALLOT, Reply
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellReply
@@ -35,7 +36,7 @@ class _Start:
     """What was true when a peer's latest process started."""
 
     chain_height: int
-    earlier_height: int  # the highest that an earlier process of the peer had reached
+    earlier_height: int  # the highest that the peer had reached before its disk was last in doubt
     ready_height: int | None = None  # the height at which the process became ready
 
 
@@ -94,6 +95,8 @@ class InvariantChecker:
 
     def _record_start(self, process: Process) -> None:
         earlier_height = self._earlier_heights.get(process.index, 0)
+        if process.origin is DiskOrigin.CURRENT and process.index in self._starts:
+            earlier_height = self._starts[process.index].earlier_height
         self._starts[process.index] = _Start(self._chain.epoch.height, earlier_height)
 
     def _record_stop(self, process: Process) -> None:

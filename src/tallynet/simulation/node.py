@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from tallynet.protocol.driver import PeerDriver
 from tallynet.protocol.environment.disk import build_initial_batch
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Effects, WriteBatch
 from tallynet.protocol.messages.base import Message
@@ -76,6 +77,7 @@ class Node:
         self.start_count = 0
         self.cpu_seconds = 0.0
         self.is_diverged = False  # then a correct peer's message can be invalid for it
+        self.has_boot_record = False  # if so, a restart finds the disk proven to be current
         self.disk_loss_count = 0
         self.disk_stall_end_time = 0.0
 
@@ -125,8 +127,11 @@ class Process(PeerDriver):
         rate = 1 + random.uniform(-1, 1) * scenario.max_clock_drift
         self.clock = Clock(self._scheduler, random.choice([0, random.uniform(0, 1e6)]), rate)
         arguments = node.member, node.storage, random.getrandbits(128), self.clock.read_time()
+        self.origin, contacts = node.storage.origin, list(node.contacts)
         super().__init__(
-            Peer(scenario.genesis, *arguments, scenario.timing, contacts=list(node.contacts))
+            Peer(
+                scenario.genesis, *arguments, scenario.timing, contacts=contacts, origin=self.origin
+            )
         )
         self._events: list[tuple[str, Any, Callable[[], object]]] = []
         self._is_busy = self._is_flush_requested = False
@@ -291,5 +296,7 @@ class Process(PeerDriver):
         batch, self._batch = self._batch, None
         if batch is not None:
             self.node.storage.apply_batch(batch)
+            is_current = self.node.has_boot_record
+            self.node.storage.origin = DiskOrigin.CURRENT if is_current else DiskOrigin.UNVERIFIED
             for listener in self._hooks.on_sync:
                 listener(self, batch)

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Collection, Mapping
 
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
+from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY, DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
 
 
@@ -13,6 +14,7 @@ class Storage:
     def __init__(self, lost_height: int = 0) -> None:
         """`lost_height` is the highest height that the peer had reached when it got this disk."""
         self.lost_height = lost_height
+        self.origin = DiskOrigin.UNVERIFIED  # what the next process finds out
         # The innermost dictionaries are replaced and never mutated, so copies can share them.
         self.tables: dict[Table, dict[int, Mapping[bytes, bytes]]] = {table: {} for table in Table}
 
@@ -35,6 +37,8 @@ class Storage:
 
     def copy_contents(self) -> "Storage":
         copy = Storage(self.lost_height)
+        if self.origin is not DiskOrigin.CURRENT:  # no commit has recorded that finding yet
+            copy.origin = self.origin
         copy.tables = {table: dict(rows) for table, rows in self.tables.items()}
         return copy
 
@@ -53,6 +57,8 @@ class Storage:
 
     def destroy_rows(self, keys: Collection[Key]) -> None:
         """Leave what the runtime salvages from a database in which these rows are damaged."""
+        if DISK_RECORD_KEY in keys and self.read_row(WIPED_HEIGHT_KEY) is not None:
+            keys = {*keys, WIPED_HEIGHT_KEY}
         if any(key.table is Table.DECISION for key in keys):
             self.lost_height = max(self.lost_height, *self.tables[Table.DECISION])
         for table, number, name in keys:

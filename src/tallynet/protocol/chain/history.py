@@ -2,12 +2,14 @@
 
 import bisect
 from array import array
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import lru_cache, reduce
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.reachability import RecentReachability
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
@@ -41,6 +43,12 @@ class Epoch:
     graph: TaskGraph
     placement_height: int  # the first height with this layout's placement
     earlier_quorum_time: float | None  # the Unix time at which an aborted attempt had its quorum
+    incarnations: Mapping[int, int]  # by acceptor: the one that the previous decision names
+
+    @property
+    def names_incarnations(self) -> bool:
+        """Whether this height's decision names those of all acceptors."""
+        return len(self.registry.acceptors) <= MAX_NAMED_ACCEPTOR_COUNT
 
     @property
     def aborted_heights(self) -> range:
@@ -147,7 +155,8 @@ class History:
             settings, build_placement(settings, registry, placed, version), reachable, leaving
         )
         graph = build_task_graph(settings, layout)
-        return Epoch(*position, registry, layout, graph, placement_height, quorum_time)
+        named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
+        return Epoch(*position, registry, layout, graph, placement_height, quorum_time, dict(named))
 
     def _load_decision(self, height: int) -> Decision:
         decision = self.read_decision(height)

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import DecodeError, Meta, Struct
 
-from tallynet.consensus.messages import Natural
+from tallynet.consensus.messages import Incarnations, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.records.decision import Decision
@@ -63,6 +63,7 @@ class FreshnessRequest(AttemptMessage, tag=10):
     nonce: Natural  # of a new process, or of the requests that a forwarder has merged
     level: Natural = 0  # of the receiver in the router's tree; 0 is a cell leader
     peers: PeerSet = NO_PEERS  # at the bootstrap height: the processes behind the request
+    incarnations: Incarnations = ()  # of those processes, if the decision may name them
 
 
 class FreshnessReply(Message, tag=7):
@@ -72,3 +73,4 @@ class FreshnessReply(Message, tag=7):
     nonce: Natural
     # The wiped peers that the fleet can do without at that height. Any other waits for the next.
     tolerated: PeerSet = NO_PEERS
+    confirms_copies: bool = False  # every server has answered the poll, and none as wiped

@@ -10,7 +10,7 @@ The layout uses link hints and old reachability, so it can be wrong; that costs 
 import bisect
 import itertools
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 
 import numpy as np
@@ -235,7 +235,8 @@ class Layout:
         ring = placement.ring[self._is_available[placement.ring]]
         self._ring: Sequence[int] = (ring if len(ring) else placement.ring).data
 
-        self.fleet_rule = build_fleet_rule(settings, registry.acceptors)
+        servers = registry.acceptors & PeerSet.from_mask(registry.members.is_dialable)
+        self.fleet_rule = replace(build_fleet_rule(settings, registry.acceptors), servers=servers)
 
     def has_enough_replacements(self) -> bool:
         """Return whether every holder, worker and inner relay node is reachable."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Raw, Struct
 
-from tallynet.consensus.messages import Natural
+from tallynet.consensus.messages import Incarnations, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
@@ -65,6 +65,9 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     placement_version: Natural = 0  # of the placement that this decision starts, if it does
     # A later decision applies them, whatever becomes of the peer that has submitted them.
     accepted_removals: tuple[Removal, ...] = ()
+    # At the next height, no other incarnation of these acceptors is fresh; see `Freshness`.
+    incarnations: Incarnations = ()
+    is_recovery: bool = False  # the operator's order, not a quorum, has chosen it
 
     @property
     def changes_registry(self) -> bool:

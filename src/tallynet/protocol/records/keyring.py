@@ -9,6 +9,7 @@ from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.protocol.records.signatures import Change, verify_change
 
 
@@ -34,7 +35,7 @@ class Keyring:
         revoked = {order.public_key for order in self.orders if order.action == "revoke"}
         return tuple(o for o in self.orders if o.action == "enroll" and o.public_key not in revoked)
 
-    def is_authorized(self, change: Change | KeyOrder | TallyPermission) -> bool:
+    def is_authorized(self, change: Change | KeyOrder | TallyPermission | RecoveryOrder) -> bool:
         """Return whether a key that may sign `change` has done so."""
         if isinstance(change, KeyOrder) and change.sequence <= self.sequence:
             return False

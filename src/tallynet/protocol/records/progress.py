@@ -4,10 +4,12 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.registry import Registry
 
 UnixTime = Annotated[float, Meta(ge=0, le=2**53)]
+UNTRUSTED_QUORUM_PREFIX = "too few of the reachable peers can vouch for their disks"
 
 
 class Progress(Struct, frozen=True, omit_defaults=True):
@@ -21,6 +23,16 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     # second once the round has waited for the participation target.
     estimated_quorum_time: UnixTime | None = None
     quorum_time: UnixTime | None = None
+
+
+def describe_untrusted_quorum(responders: Responders) -> str:
+    counts = {
+        "lost, damaged or restored": len(responders.wiped),
+        "moved or restored": len(responders.copied),
+        "restarted": len(responders.restarted - responders.copied),
+    }
+    details = "; ".join(f"{name}: {count:,}" for name, count in counts.items() if count)
+    return f"{UNTRUSTED_QUORUM_PREFIX} ({details})"
 
 
 def describe_missing_quorum(reachable_count: int, registry: Registry, settings: Settings) -> str:

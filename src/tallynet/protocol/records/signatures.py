@@ -1,4 +1,4 @@
-"""The operator's Ed25519 signature on a join, a removal, a key order or a permission.
+"""The operator's Ed25519 signature on a join, a removal, an order or a permission.
 
 A change is stored as an array, in JSON files as well as in MessagePack. The signature covers that
 array with an empty signature, and without those fields at its end that follow the signature and
@@ -14,15 +14,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.records.recovery_order import RecoveryOrder
 
 Change = Member | Removal
-SignedChange = TypeVar("SignedChange", Member, Removal, KeyOrder, TallyPermission)
+SignedChange = TypeVar("SignedChange", Member, Removal, KeyOrder, TallyPermission, RecoveryOrder)
 
 _CONTEXTS = {
     Member: "tallynet member",
     Removal: "tallynet removal",
     KeyOrder: "tallynet key order",
     TallyPermission: "tallynet tally",
+    RecoveryOrder: "tallynet recovery",
 }
 
 
@@ -36,7 +38,9 @@ def sign_change(
 
 
 def verify_change(
-    change: Change | KeyOrder | TallyPermission, operator_public_key: bytes, genesis_digest: bytes
+    change: Change | KeyOrder | TallyPermission | RecoveryOrder,
+    operator_public_key: bytes,
+    genesis_digest: bytes,
 ) -> bool:
     """Return whether the operator signed `change` for the network `genesis_digest`."""
     try:
@@ -48,7 +52,7 @@ def verify_change(
 
 
 def _encode_signed_content(
-    change: Change | KeyOrder | TallyPermission, genesis_digest: bytes
+    change: Change | KeyOrder | TallyPermission | RecoveryOrder, genesis_digest: bytes
 ) -> bytes:
     context = next(text for kind, text in _CONTEXTS.items() if isinstance(change, kind))
     values = list(msgspec.structs.astuple(change))

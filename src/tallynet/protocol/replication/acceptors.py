@@ -9,7 +9,6 @@ import msgspec
 from tallynet.consensus.acceptor import AcceptorState, apply_request
 from tallynet.consensus.messages import Accept, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import (
@@ -56,9 +55,12 @@ class DurableAcceptor:
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
-        status = self._freshness.get_acceptor_status(self._epoch.height)
-        responder = Responders.from_member(self._index, status)
+        is_fleet_log = self._key.name == FLEET_LOG
+        responder = self._freshness.describe_responder(self._epoch, is_fleet_log)
         state, reply = apply_request(self.state, request, responder)
+        if is_fleet_log and not isinstance(request, Accept):
+            incarnations = self._freshness.list_incarnations(self._epoch)
+            reply = msgspec.structs.replace(reply, incarnations=incarnations)
         if state != self.state:
             self.state = state
             self._disk.write_row(self._key, encode_value(state))

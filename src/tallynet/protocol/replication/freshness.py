@@ -4,23 +4,46 @@ A process cannot tell whether its disk is current, so it sends `FreshnessRequest
 The proposer then polls the acceptors of its height h. If a quorum has accepted nothing, h was not
 chosen when the process started. No earlier process of this peer can then have taken part in a
 height above h, so this one is fresh for all of those. `FreshnessReply` reports that h.
+
+In a small network, each decision also names one *incarnation* of each acceptor: a series of
+processes whose driver has proved that each took over the disk of the last. At the next height, that
+incarnation is fresh even after a restart, and no other is. So of two processes with one key, one
+counts as restarted, and two quorums still share an acceptor that remembers both.
 """
 
 import math
 from collections.abc import Callable
+from typing import Any
 
-from tallynet.consensus.quorum import AcceptorStatus
+from msgspec.structs import replace
+
+from tallynet.consensus.messages import Incarnations
+from tallynet.consensus.quorum import AcceptorStatus, Responders
+from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, Disk
+from tallynet.protocol.environment.disk_record import (
+    DISK_RECORD_KEY,
+    INITIAL_INCARNATION,
+    UNBOUNDED_HEIGHT,
+    DiskOrigin,
+    DiskRecord,
+)
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import FreshnessReply
-from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 
 class Freshness:
-    def __init__(self, environment: Environment, disk: Disk, get_height: Callable[[], int]) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        disk: Disk,
+        get_height: Callable[[], int],
+        origin: DiskOrigin,
+    ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -33,11 +56,24 @@ class Freshness:
         # The absence of the row is the marker of a lost disk, so it needs no write to survive a
         # restart. The row is written once a `FreshnessReply` bounds the heights that were lost.
         row = disk.read_row(WIPED_HEIGHT_KEY)
-        if disk.read_row(Key(Table.DECISION, get_height())) is not None:
-            row = None  # that decision does not follow the others, so the disk is a mixture of two
         self._wiped_height: float = math.inf if row is None else decode_value(row, int)
         if row is None:
             self._outbox.count_mark(Mark.DISK_FOUND_EMPTY)
+        record_row = disk.read_row(DISK_RECORD_KEY)
+        self._record = DiskRecord() if record_row is None else decode_value(record_row, DiskRecord)
+        # A decision at this height does not follow the others, so the disk is a mixture of two.
+        is_mixed = disk.read_row(Key(Table.DECISION, get_height())) is not None
+        if row is None:
+            self._write_record(is_restored=False)
+        elif origin is DiskOrigin.RESTORED or is_mixed:
+            self._wiped_height = UNBOUNDED_HEIGHT
+            disk.write_row(WIPED_HEIGHT_KEY, encode_value(UNBOUNDED_HEIGHT))
+            self._write_record(is_restored=True)
+        elif origin is DiskOrigin.COPIED:
+            self._write_record(copied_height=UNBOUNDED_HEIGHT, confirmed_height=0)
+        is_bounded = max(self._wiped_height, self._record.copied_height) < get_height()
+        if not (origin is DiskOrigin.CURRENT and is_bounded):
+            self._write_record(incarnation=self._nonce)
 
     @property
     def is_caught_up(self) -> bool:
@@ -53,18 +89,56 @@ class Freshness:
             return AcceptorStatus.FRESH
         return AcceptorStatus.WIPED if height <= self._wiped_height else AcceptorStatus.RESTARTED
 
+    def describe_responder(self, epoch: Epoch, is_fleet_log: bool) -> Responders:
+        """Return this peer as its acceptor's reply has it, which concerns only that one's rows."""
+        height, record = epoch.height, self._record
+        if (status := self.get_acceptor_status(height)) is AcceptorStatus.WIPED:
+            return Responders.from_member(self._index, status)
+        is_confirmed = is_fleet_log and height == record.confirmed_height
+        if height <= record.copied_height and not is_confirmed:
+            return Responders.from_member(self._index, AcceptorStatus.RESTARTED, is_copied=True)
+        default = INITIAL_INCARNATION if height == BOOTSTRAP_HEIGHT else None
+        if (named := epoch.incarnations.get(self._index, default)) is not None:
+            is_named = named == record.incarnation
+            status = AcceptorStatus.FRESH if is_named else AcceptorStatus.RESTARTED
+        return Responders.from_member(self._index, status)
+
+    def list_incarnations(self, epoch: Epoch) -> Incarnations:
+        """Return this acceptor's if a decision may name it. A recovery names every lost disk."""
+        is_lost = epoch.height <= max(self._wiped_height, self._record.copied_height)
+        is_listed = self._is_acceptor and (epoch.names_incarnations or is_lost)
+        return ((self._index, self._record.incarnation),) if is_listed else ()
+
+    def describe_disk(self, epoch: Epoch) -> str:
+        """Return why this acceptor counts for no majority, or "" if it does count."""
+        responder = self.describe_responder(epoch, is_fleet_log=True)
+        if self._is_acceptor and responder.copied:
+            return "its directory was moved or restored, so it counts only if every server answers"
+        if self._is_acceptor and responder.wiped:
+            cause = "restored from a backup" if self._record.is_restored else "lost or damaged"
+            return f"its disk was {cause}, so that quorum needs most peers to have their disks"
+        return ""
+
     def handle_freshness_reply(self, reply: FreshnessReply) -> None:
         if reply.nonce == self._nonce:
             # An operator who replaces disks in turn waits for `ready` before the next one.
             is_wiped = self.get_acceptor_status(reply.undecided_height) is AcceptorStatus.WIPED
             is_held = is_wiped and self._is_acceptor and self._index not in reply.tolerated
             self._apply_proof(reply.undecided_height, is_held)
+            is_copied = (
+                self._record.confirmed_height < reply.undecided_height == self._record.copied_height
+            )
+            if is_copied and reply.confirms_copies:
+                self._write_record(confirmed_height=reply.undecided_height)
+                self._disk.request_sync()
 
     def handle_decisions(self, decisions: list[Decision]) -> None:
         """A decision that names this process was proposed, and so chosen, after its start."""
         for decision in decisions:
             joined = (member.index for member in decision.joins)
-            if (self._index, self._nonce) in zip(joined, decision.join_nonces, strict=False):
+            named = [*zip(joined, decision.join_nonces, strict=False)]
+            named += decision.incarnations if decision.is_recovery else ()
+            if (self._index, self._nonce) in named:
                 self._apply_proof(decision.height, is_held=False)
 
     def _apply_proof(self, height: int, is_held: bool) -> None:
@@ -74,5 +148,13 @@ class Freshness:
             self._wiped_height = height
             self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))
             self._disk.request_sync()
+        if height < self._record.copied_height:
+            self._write_record(copied_height=height)
+            self._disk.request_sync()
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
+
+    def _write_record(self, **changes: Any) -> None:
+        """The row joins the next commit. Without one, the next process finds the same origin."""
+        self._record = replace(self._record, **changes)
+        self._disk.write_row(DISK_RECORD_KEY, encode_value(self._record))

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
@@ -13,6 +14,7 @@ class _Request:
     arrival_time: float
     expiry: float = 0.0
     peers: PeerSet = NO_PEERS
+    incarnations: Incarnations = ()
 
 
 class FreshnessRequests:
@@ -40,6 +42,7 @@ class FreshnessRequests:
             request = self._requests[key] = _Request(self.last_number, now)
         request.expiry = now + self._timing.demand_lease_seconds
         request.peers |= message.peers
+        request.incarnations = message.incarnations
 
     def discard_expired(self) -> None:
         now = self._clock.now
@@ -52,8 +55,17 @@ class FreshnessRequests:
                 peers |= request.peers
         return peers
 
+    def collect_incarnations(self) -> Incarnations:
+        pairs = (pair for request in self._requests.values() for pair in request.incarnations)
+        return tuple(sorted(dict(pairs).items()))
+
     def send_replies(
-        self, last_number: int, height: int, undecided_height: int, tolerated: PeerSet
+        self,
+        last_number: int,
+        height: int,
+        undecided_height: int,
+        tolerated: PeerSet,
+        confirms_copies: bool = False,
     ) -> PeerSet:
         """Answer the requests up to `last_number`, and return their `peers`."""
         peers = NO_PEERS
@@ -62,6 +74,6 @@ class FreshnessRequests:
                 break
             del self._requests[sender, nonce]
             peers |= request.peers
-            reply = FreshnessReply(height, undecided_height, nonce, tolerated)
+            reply = FreshnessReply(height, undecided_height, nonce, tolerated, confirms_copies)
             self._outbox.send_message(sender, reply)
         return peers

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 
 from tallynet.runtime.api.exchange import Request, Response
 from tallynet.runtime.api.fleet_routes import FleetRoutes
+from tallynet.runtime.api.recovery_route import RecoveryRoute
 from tallynet.runtime.api.router import Route, Router
 from tallynet.runtime.api.routes import Routes
 from tallynet.runtime.api.server import serve_http
@@ -13,7 +14,8 @@ from tallynet.runtime.driver import Driver
 
 
 def list_routes(driver: Driver) -> list[Route]:
-    return [*Routes(driver).list_routes(), *FleetRoutes(driver).list_routes()]
+    groups = (Routes(driver), FleetRoutes(driver), RecoveryRoute(driver))
+    return [route for group in groups for route in group.list_routes()]
 
 
 @contextlib.asynccontextmanager

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
+from tallynet.protocol.records.recovery_order import RecoveryOrder
 
 JSON_TYPE = "application/json"
 BINARY_TYPE = "application/octet-stream"
@@ -50,6 +51,18 @@ class MembershipRequest(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     removals: list[Removal]
     key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
+
+
+class RecoveryRequest(Struct, forbid_unknown_fields=True):
+    """What `tallynet cluster recover` has signed, and the orders that lead to its key."""
+
+    order: RecoveryOrder
+    removals: list[Removal]
+    key_orders: Annotated[list[KeyOrder], Meta(max_length=MAX_ORDER_COUNT)] = []
+
+
+class RecoveryResult(Struct):
+    height: int  # it is above that of the order
 
 
 class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):

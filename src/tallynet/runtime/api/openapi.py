@@ -17,6 +17,8 @@ from tallynet.runtime.api.bodies import (
     MembershipRequest,
     PeerStatus,
     Pending,
+    RecoveryRequest,
+    RecoveryResult,
 )
 from tallynet.runtime.api.parameters import MAX_NUMBER, MAX_TIMEOUT_SECONDS
 
@@ -101,6 +103,20 @@ _OPERATIONS = {
             503: "catching_up",
         },
         body=MembershipRequest,
+    ),
+    ("post", "/v1/recovery"): _Operation(
+        "Carry out the operator's order to end a height without a quorum. It can lose rounds.",
+        {200: RecoveryResult},
+        {
+            400: "invalid_parameter, invalid_body",
+            403: "read_only_token",
+            409: "has_quorum",
+            413: "body_too_large",
+            422: "invalid_signature, invalid_order",
+            503: "unavailable",
+        },
+        ("timeout",),
+        RecoveryRequest,
     ),
     ("get", "/v1/members"): _Operation(
         "List the registered peers, with the last round of each.",

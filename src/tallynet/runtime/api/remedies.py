@@ -17,8 +17,10 @@ REMEDIES: Mapping[Cause, str] = {
     "duplicate_index": "Stop this peer, and make a new membership request.",
     "not_registered": "Keep it running. A quorum must be online, and accept its signing key.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
-    "no_quorum": "Start or reconnect the missing peers; removing them needs a quorum too.",
-    "catching_up": "Wait. If this lasts, start more peers: one that has restarted counts for less.",
+    "no_quorum": "Start or reconnect the missing peers. If their data is gone for good, see "
+    "`tallynet cluster recover`.",
+    "catching_up": "Wait. If this lasts, start more peers: one that has restarted counts for less. "
+    "If there are no more, see `tallynet cluster recover`.",
     "waiting_for_votes": "Run a learner, or submit a vote, on each peer that has not voted.",
     "waiting_for_intermittent_peers": "No action is needed: intermittent peers vote when they run.",
     "deciding": "No action is needed.",

@@ -1,5 +1,8 @@
 """Answers `FreshnessRequest`s from the proposer's polls, and counts the wiped peers in them."""
 
+from collections.abc import Mapping
+
+from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import Epoch
@@ -18,6 +21,7 @@ class FreshnessProver:
         self.wiped = NO_PEERS  # a peer that is wiped for a height stays so
         self.is_renewing = False
         self._epoch = epoch
+        self._incarnations = dict(epoch.incarnations)  # by acceptor: the newest that is known
         self._tolerated = NO_PEERS  # the wiped peers, once a whole poll has found them few enough
         self._polled_number = 0  # of the last request that arrived before the current poll
 
@@ -32,6 +36,15 @@ class FreshnessProver:
     def handle_poll_start(self) -> None:
         self._polled_number = self.requests.last_number
 
+    def list_incarnations(self, polled: Mapping[int, int], is_recovery: bool) -> Incarnations:
+        """Return those for the decision. A poll skips a process that has only just started."""
+        if self._epoch.names_incarnations:
+            polled = {**self._incarnations, **polled}
+        elif not is_recovery:
+            return ()
+        acceptors = self._epoch.registry.acceptors
+        return tuple(sorted(pair for pair in polled.items() if pair[0] in acceptors))
+
     def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         """`responders` have accepted nothing, which proves that the height is undecided."""
         self.wiped |= responders.wiped
@@ -39,7 +52,9 @@ class FreshnessProver:
             spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
             self.is_renewing = 100 * len(self.wiped) >= RENEWAL_WIPED_PERCENT * spare_count
             self._tolerated = NO_PEERS if self.is_renewing else self.wiped
+        self._incarnations.update(self.requests.collect_incarnations())
         height = self._epoch.height
+        confirms_copies = self._epoch.layout.fleet_rule.confirms_copies(responders)
         self.confirmed |= self.requests.send_replies(
-            self._polled_number, height, height, self._tolerated
+            self._polled_number, height, height, self._tolerated, confirms_copies
         )

@@ -11,7 +11,7 @@ from random import Random
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import Responders
+from tallynet.consensus.quorum import RecoveryRule, Responders
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -39,6 +39,7 @@ from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
+from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
@@ -77,6 +78,7 @@ class Proposer:
         self._changes = changes
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
+        self._recovery = Recovery(environment, self._epoch)
         self._policy = AbortPolicy(
             environment, self._epoch, self.supervisor, self._changes, self._prover
         )
@@ -119,8 +121,22 @@ class Proposer:
         self._changes.handle_request(sender, request)
         self._take_role()
 
+    def submit_recovery(self, plan: RecoveryPlan) -> str:
+        """Return what keeps the order from taking effect, or "" if nothing is known to."""
+        if self._recovery.submit_plan(plan):
+            self._abandon_ballot()
+            self._ballots.reset_backoff()
+            self._ballots.delay_poll()
+        return self._recovery.obstacle
+
     def check_timeouts(self) -> None:
         self._prover.requests.discard_expired()
+        if self._recovery.is_active:
+            self._clock.schedule_tick()
+            is_idle = not (self._poll or self._leader or self._is_proposal_spreading())
+            if is_idle and self._clock.check_deadline(self._ballots.start_time):
+                self._start_poll()
+            return
         if not (self.supervisor.is_voting or self._prover.has_work or self._changes):
             return
         self._clock.schedule_tick()
@@ -192,7 +208,8 @@ class Proposer:
         if self._ballot is None or self._ballot < state.promised:
             self._ballot, self._leader = self._ballots.create_ballot(state.promised), None
         self._ballots.delay_poll()
-        self._poll = Leader(self._ballot, self._epoch.layout.fleet_rule, state.log)
+        rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
+        self._poll = Leader(self._ballot, rule, state.log)
         self._poll_number += 1
         self._prover.handle_poll_start()
         self._is_poll_complete = False
@@ -206,7 +223,8 @@ class Proposer:
     def _broadcast_request(self, request: Request, poll_number: int) -> None:
         self._request_time = self._clock.now
         # The cells' suspicions save timeouts, but a wrong one must not block every ballot.
-        suspicions = NO_PEERS if self._is_blocked else self.supervisor.unreachable - self._refuted
+        is_unshared = self._is_blocked or self._recovery.is_active
+        suspicions = NO_PEERS if is_unshared else self.supervisor.unreachable - self._refuted
         self._shared_suspicions |= suspicions
         self._relay.start_broadcast(request, suspicions, self._handle_reply, poll_number)
 
@@ -222,6 +240,10 @@ class Proposer:
         self._refuted |= self.supervisor.unreachable & message.reply.responders.members
         was_prepared = leader.is_prepared
         leader.handle_reply(message.reply)
+        if isinstance(leader.rule, RecoveryRule) and not (was_prepared or leader.higher_ballot):
+            if message.is_complete:
+                self._propose_recovery(leader, message.unreachable)
+            return
         leader.check_quorums(message.unreachable)
         if leader.is_prepared:
             self._leader, self._poll, self._is_blocked = leader, None, False
@@ -239,6 +261,7 @@ class Proposer:
             self._is_blocked = True
             self._policy.reset_timeout()
             self.supervisor.record_poll(has_quorum=False)
+            self.supervisor.describe_responders(leader.promised - message.unreachable)
             self._ballots.delay_ballot()
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:
@@ -258,6 +281,20 @@ class Proposer:
         quorum = compute_share(len(remaining), self._settings.quorum_percent)
         informed = message.reply.responders.members & remaining
         return message.poll_number == CHOSEN_POLL_NUMBER and len(informed) >= quorum
+
+    def _propose_recovery(self, leader: Leader, unreachable: PeerSet) -> None:
+        if self._recovery.is_active and self._recovery.check_poll(leader, unreachable):
+            leader.check_quorums(unreachable)
+        if not leader.is_prepared:
+            self._abandon_ballot()
+            return
+        self._leader = leader
+        if not leader.entries:
+            incarnations = self._prover.list_incarnations(leader.incarnations, is_recovery=True)
+            decision = self._recovery.build_decision(leader.promised.members, incarnations)
+            decision = plan_rebalance(self._settings, self._epoch, decision, {})
+            leader.append_entry(encode_proposal(Proposal(decision)))
+        self._broadcast_accept(leader)
 
     def _handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         self.supervisor.record_poll(has_quorum=True)
@@ -308,6 +345,7 @@ class Proposer:
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
+            incarnations=self._prover.list_incarnations(leader.incarnations, is_recovery=False),
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.

@@ -6,6 +6,7 @@ import math
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import Responders
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -18,7 +19,11 @@ from tallynet.protocol.messages.reports import (
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import Final
-from tallynet.protocol.records.progress import Progress, describe_missing_quorum
+from tallynet.protocol.records.progress import (
+    Progress,
+    describe_missing_quorum,
+    describe_untrusted_quorum,
+)
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.roles.proposer.loss_reports import LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
@@ -82,6 +87,7 @@ class Supervisor:
         self.losses = LossReports(environment, registry.acceptors)
         self._progress_time = self._sharing_time = -math.inf
         self._poll_time = math.inf  # since when polls find a quorum that the reports deny
+        self._quorum_reason = ""  # why the last poll had no quorum, although enough peers answered
 
     @property
     def admitted(self) -> PeerSet:
@@ -141,8 +147,14 @@ class Supervisor:
         return len(self.reachable) - self.returned_count >= self._quorum
 
     def record_poll(self, has_quorum: bool) -> None:
+        self._quorum_reason = ""
         is_refuted = has_quorum and self.needs_poll
         self._poll_time = min(self._poll_time, self._clock.now) if is_refuted else math.inf
+
+    def describe_responders(self, responders: Responders) -> None:
+        """Explain in the progress why `responders` are no quorum, if their number does not."""
+        if len(responders.members) >= self._quorum and (responders.restarted or responders.wiped):
+            self._quorum_reason = describe_untrusted_quorum(responders)
 
     def handle_report(self, report: CellReport) -> None:
         self._report = merge_reports(self._epoch.layout, self._report, report)
@@ -292,6 +304,8 @@ class Supervisor:
         reachable_count = len(self.reachable)
         if not self.is_quorum_reachable:
             reason = describe_missing_quorum(reachable_count, self._epoch.registry, self._settings)
+        elif self._quorum_reason:
+            reason = self._quorum_reason
         elif cause := self.find_abort_cause():
             reason = cause[1]
         elif self._phase is Phase.TALLYING:

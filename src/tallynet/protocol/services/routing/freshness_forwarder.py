@@ -65,7 +65,11 @@ class FreshnessForwarder:
         for index, level in list(self._levels.items()):
             if 0 < (number := reply.nonce - level.base_nonce) <= level.sent_number:
                 level.requests.send_replies(
-                    number, self._history.height, reply.undecided_height, reply.tolerated
+                    number,
+                    self._history.height,
+                    reply.undecided_height,
+                    reply.tolerated,
+                    reply.confirms_copies,
                 )
                 if not level.requests:
                     del self._levels[index]
@@ -107,8 +111,10 @@ class FreshnessForwarder:
                 level.sent_number = requests.last_number
                 peers = requests.collect_peers(after_number=0 if is_repeat else old_number)
                 nonce = level.base_nonce + level.sent_number
+                is_named = self._history.epoch.names_incarnations
+                incarnations = requests.collect_incarnations() if is_named else ()
                 self._outbox.send_message(
-                    recipient, FreshnessRequest(height, nonce, next_index, peers)
+                    recipient, FreshnessRequest(height, nonce, next_index, peers, incarnations)
                 )
         if level.sent_number > old_number:
             delay = requests.age_seconds * BATCH_DELAY_PERCENT / 100

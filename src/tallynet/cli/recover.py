@@ -1,0 +1,61 @@
+"""`tallynet cluster recover`."""
+
+from pathlib import Path
+
+import click
+
+from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
+from tallynet.client import Client
+from tallynet.cluster.recovery import recover_network
+from tallynet.consensus.peer_set import MAX_PEER_INDEX
+from tallynet.errors import OperatorError
+
+
+@click.command("recover")
+@click.argument("directory", type=EXISTING_DIRECTORY)
+@click.argument("peer_directory", type=EXISTING_DIRECTORY)
+@click.option(
+    "--lost",
+    "lost_peers",
+    type=click.IntRange(0, MAX_PEER_INDEX),
+    multiple=True,
+    help="Index of a peer that is gone for good; it is removed. Repeat it for several.",
+)
+@click.option(
+    "--after-round",
+    type=click.IntRange(min=0),
+    help="Confirms the last final round to keep. Without it, the command only says what it risks.",
+)
+@click.option("--timeout", type=SECONDS, default=120.0, help="Longest wait for a quorum.")
+def recover_without_quorum(
+    directory: Path,
+    peer_directory: Path,
+    lost_peers: tuple[int, ...],
+    after_round: int | None,
+    timeout: float,
+) -> None:
+    """Continue a network that restored disks, lost disks or dead peers have stopped.
+
+    DIRECTORY has the operator key, and PEER_DIRECTORY is that of a running server. Start every
+    other peer that you can first: any of them may have later rounds.
+    """
+    client = Client.from_peer_directory(peer_directory)
+    last_round = client.get_status().last_final_round
+    if after_round != last_round:
+        removal = " The lost peers are removed, and must never run again." if lost_peers else ""
+        raise OperatorError(
+            f"nothing was changed. The last final round of this peer is {last_round}. If a stopped "
+            "peer or a lost disk had later ones, a recovery decides them again, with other labels. "
+            f"It aborts the open attempt of round {last_round + 1}, and gives up the votes, labels "
+            f"and tallies that no remaining peer has.{removal} To accept that, add "
+            f"--after-round {last_round}"
+        )
+    if recover_network(directory, client, lost_peers, timeout):
+        click.echo(f"The network continues after round {client.get_status().last_final_round}.")
+    elif lost_peers:
+        raise OperatorError(
+            "nothing was changed, since the network has a quorum; remove peers with "
+            "`tallynet membership revoke`"
+        )
+    else:
+        click.echo("The network has a quorum, and needs no recovery.")

@@ -1,0 +1,31 @@
+"""What a process knows of the age of its disk, and the row in which it keeps that."""
+
+import enum
+
+from msgspec import Struct
+
+from tallynet.protocol.interface import Key, Table
+
+DISK_RECORD_KEY = Key(Table.IDENTITY, 1)
+UNBOUNDED_HEIGHT = 2**62
+INITIAL_INCARNATION = 0  # of the disk that `cluster init` wrote
+# A restarted acceptor can cost only so small a network its quorum, and only such a network can be
+# forked by two processes with one key. Its decisions therefore name each acceptor's incarnation.
+MAX_NAMED_ACCEPTOR_COUNT = 10
+
+
+class DiskOrigin(enum.Enum):
+    """What the driver has found out about the disk. It finds the same until the first commit."""
+
+    CURRENT = enum.auto()  # it is proven to be as the previous process left it
+    UNVERIFIED = enum.auto()  # it has the same files, but their volume may have been rolled back
+    COPIED = enum.auto()  # the peer directory was moved or restored
+    RESTORED = enum.auto()  # it lacks commits that the peer has made
+
+
+class DiskRecord(Struct, frozen=True, array_like=True):
+    # The nonce of the first of the processes that have since followed each other on a current disk.
+    incarnation: int = INITIAL_INCARNATION
+    copied_height: int = 0  # the last height of which this copy may lack an answer
+    confirmed_height: int = 0  # every server has answered at this height since the copy was made
+    is_restored: bool = False  # whether a restore is why the peer last counted as wiped

@@ -1,0 +1,74 @@
+"""`POST /v1/recovery`, through which the operator ends a height that has no quorum."""
+
+import time
+
+import msgspec
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.protocol.roles.proposer.recovery import QUORUM_REFUSAL, RecoveryPlan
+from tallynet.runtime.api.bodies import RecoveryRequest, RecoveryResult
+from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
+from tallynet.runtime.api.parameters import parse_timeout
+from tallynet.runtime.api.router import Route
+from tallynet.runtime.driver import Driver
+from tallynet.runtime.logs import log_warning
+
+DEFAULT_RECOVERY_TIMEOUT_SECONDS = 60.0
+_POLL_SECONDS = 0.5
+
+
+class RecoveryRoute:
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+        self._peer = driver.peer
+
+    def list_routes(self) -> list[Route]:
+        return [Route("POST", "/v1/recovery", self.post_recovery)]
+
+    async def post_recovery(self, request: Request) -> Response:
+        deadline = time.monotonic() + parse_timeout(request, DEFAULT_RECOVERY_TIMEOUT_SECONDS)
+        try:
+            body = msgspec.json.decode(await request.read_body(), type=RecoveryRequest)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise ApiError(400, "invalid_body", str(error)) from error
+        driver, order = self._driver, body.order
+        if driver.get_status().height <= order.height:
+            plan = self._verify_request(body)
+            log_warning("recovery_ordered", height=order.height, lost_peers=order.lost_peers)
+        while (height := driver.get_status().height) <= order.height:
+            obstacle = self._peer.submit_recovery(plan, time.monotonic())
+            driver.schedule_flush()
+            if obstacle == QUORUM_REFUSAL:
+                raise ApiError(409, "has_quorum", obstacle)
+            if (remaining := deadline - time.monotonic()) <= 0:
+                raise ApiError(503, "unavailable", obstacle or "no decision was chosen in time")
+            await driver.wait_for_progress(min(remaining, _POLL_SECONDS))
+        return build_json_response(RecoveryResult(height))
+
+    def _verify_request(self, body: RecoveryRequest) -> RecoveryPlan:
+        """A restored chain can predate the rotation to the key that has signed `body`."""
+        keyring, order = self._peer.keyring, body.order
+        key_orders = () if keyring.is_authorized(order) else keyring.select_orders(body.key_orders)
+        keyring = keyring.apply_orders(key_orders)
+        if not (keyring.is_authorized(order) and all(map(keyring.is_authorized, body.removals))):
+            raise ApiError(422, "invalid_signature", "the operator has not signed this recovery")
+        if reason := self._find_mismatch(order, body):
+            raise ApiError(422, "invalid_order", reason)
+        registered = self._peer.registry.members
+        removals = tuple(removal for removal in body.removals if removal.index in registered)
+        return RecoveryPlan(PeerSet.from_indices(order.lost_peers), removals, key_orders)
+
+    def _find_mismatch(self, order: RecoveryOrder, body: RecoveryRequest) -> str:
+        status, registry = self._driver.get_status(), self._peer.registry
+        if (order.proposer, order.height) != (status.peer, status.height):
+            return f"the order is for peer {order.proposer} at height {order.height}"
+        if tuple(removal.index for removal in body.removals) != order.lost_peers:
+            return "the removals are not those of the lost peers"
+        if status.peer in order.lost_peers:
+            return f"peer {status.peer} is named as lost, but is the one that recovers"
+        for index in filter(registry.is_unused_index, order.lost_peers):
+            return f"peer {index} is named as lost, but is not registered at this height"
+        if not self._peer.is_proposer_candidate:
+            return f"peer {status.peer} cannot propose; use a server such as peer {status.proposer}"
+        return ""

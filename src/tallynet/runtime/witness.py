@@ -1,0 +1,125 @@
+"""Evidence, outside the database, of whether `state/` is the newest that its peer has written.
+
+- `commits`, in the peer directory, has the count of commits. It reveals a restored `state/`.
+- A *boot record* in memory has the same count. It reveals a restored peer directory or volume
+  until the host restarts, and is the only proof that the disk is current.
+- The header row has a *stamp* of file metadata that no copy keeps. It reveals a copied directory,
+  but not whether that was moved or restored.
+
+Both counts are written after their commit and before the peer acts on it. They are not synced.
+"""
+
+import contextlib
+import errno
+import hashlib
+import os
+from pathlib import Path
+
+from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.runtime.commit_counter import CommitRecord, read_commit_record, write_commit_record
+from tallynet.runtime.database import DATABASE_FORMAT_VERSION, Header, Owner
+from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
+
+WITNESS_NAME = "commits"
+STAMP_NAME = (
+    "stamp"  # in `state/`. It is empty and never written, so only a copy changes its ctime.
+)
+BOOT_DIRECTORY = Path("/dev/shm")
+
+
+def get_boot_record_path(peer_path: Path, owner: Owner) -> Path:
+    """A copy of the directory under another path has another record."""
+    name = hashlib.sha256(repr((tuple(owner), os.fsencode(peer_path.resolve()))).encode())
+    return BOOT_DIRECTORY / f"tallynet-{name.hexdigest()[:32]}"
+
+
+def create_boot_record(peer_path: Path, owner: Owner) -> None:
+    """Vouch for the disk of a peer that has never run."""
+    if (descriptor := _open_boot_record(peer_path, owner)) is not None:
+        with contextlib.suppress(OSError):
+            write_commit_record(descriptor, CommitRecord())
+        os.close(descriptor)
+
+
+class Witness:
+    def __init__(self, state_path: Path, owner: Owner, has_boot_record: bool) -> None:
+        peer_path, stamp_path = state_path.parent, state_path / STAMP_NAME
+        with contextlib.suppress(FileExistsError):
+            write_new_file(stamp_path, b"")
+            sync_directory(state_path)
+        with contextlib.ExitStack() as resources:
+            self._durable = _open_witness_file(peer_path)
+            self._volatile = _open_boot_record(peer_path, owner) if has_boot_record else None
+            for descriptor in (self._durable, self._volatile):
+                if descriptor is not None:
+                    resources.callback(os.close, descriptor)
+            # A tool that skips unchanged files, as rsync does, still replaces the witness file.
+            inode = 0 if self._durable is None else os.fstat(self._durable).st_ino
+            status = stamp_path.stat()
+            self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode}"
+            self._resources = resources.pop_all()
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def read_commit_count(self) -> int:
+        return max(_read_record(item).commit_count for item in (self._durable, self._volatile))
+
+    def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
+        durable, volatile = _read_record(self._durable), _read_record(self._volatile)
+        if header.format_version < DATABASE_FORMAT_VERSION:
+            # An earlier release updates neither count. If it has continued from a backup, the
+            # commits that the backup lacks no longer matter once their height is decided.
+            if durable.commit_count and decided_height <= durable.decided_height:
+                return DiskOrigin.RESTORED
+            # A whole directory of an earlier release may have been unpacked for another trial.
+            is_repeated = volatile.commit_count and decided_height <= volatile.decided_height
+            return DiskOrigin.COPIED if is_repeated else DiskOrigin.UNVERIFIED
+        if header.commit_count < self.read_commit_count():
+            return DiskOrigin.RESTORED
+        if header.stamp not in ("", self.stamp):
+            return DiskOrigin.COPIED
+        # A process can end between a commit and its count.
+        is_counted = header.commit_count <= volatile.commit_count + 1
+        has_record = self._volatile is not None and os.fstat(self._volatile).st_size > 0
+        return DiskOrigin.CURRENT if has_record and is_counted else DiskOrigin.UNVERIFIED
+
+    def write_record(self, record: CommitRecord) -> None:
+        if self._durable is not None:
+            write_commit_record(self._durable, record)
+        if self._volatile is not None:
+            try:
+                write_commit_record(self._volatile, record)
+            except OSError:  # the memory file system is full; an empty record proves nothing
+                os.ftruncate(self._volatile, 0)
+
+
+def _read_record(descriptor: int | None) -> CommitRecord:
+    return CommitRecord() if descriptor is None else read_commit_record(descriptor)
+
+
+def _open_witness_file(peer_path: Path) -> int | None:
+    """Return None if the peer may write only to `state/`."""
+    path = peer_path / WITNESS_NAME
+    try:
+        with contextlib.suppress(FileExistsError):
+            write_new_file(path, b"")
+            sync_directory(peer_path)
+        return os.open(path, os.O_RDWR)
+    except OSError as error:
+        if error.errno in (errno.EROFS, errno.EACCES):
+            return None
+        raise
+
+
+def _open_boot_record(peer_path: Path, owner: Owner) -> int | None:
+    """Return None if the host has no such directory, or another user has taken the name."""
+    flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
+    try:
+        descriptor = os.open(get_boot_record_path(peer_path, owner), flags, PRIVATE_FILE_MODE)
+    except OSError:
+        return None
+    if os.fstat(descriptor).st_uid == os.geteuid():
+        return descriptor
+    os.close(descriptor)
+    return None

@@ -1,0 +1,240 @@
+"""Backups, moves and dead peers, with real processes and the procedures of docs/operations.md."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+from tallynet.client import ClientError
+from tallynet.cluster.manifest import load_cluster
+from tallynet.cluster.processes import stop_cluster
+from tallynet.runtime.database import Owner
+from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.witness import get_boot_record_path
+from tests.cluster.support import (
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    create_clients,
+    read_state,
+    run_command,
+    wait_until,
+)
+
+STALL_SECONDS = 4  # a network of these sizes is ready in about 2 s
+
+
+class Network:
+    def __init__(self, cluster):
+        self.cluster, self.directory = cluster, cluster.directory
+        self.clients = create_clients(cluster)
+
+    def get_path(self, index):
+        return self.cluster.get_peer_directory(self.cluster.peers[index])
+
+    def start_peers(self, indices, is_ready=True):
+        run_command("cluster", "start", self.directory, "--no-wait", *format_options(indices))
+        for index in indices:
+            expected = ["ready"] if is_ready else ["ready", "catching_up"]
+            wait_until(lambda: read_state(self.clients[index]) in expected)  # noqa: B023
+
+    def stop_peers(self, indices):
+        run_command("cluster", "stop", self.directory, *format_options(indices))
+
+    def reboot_hosts(self):
+        digest = read_genesis(self.directory).compute_digest()
+        for index in self.clients:
+            get_boot_record_path(self.get_path(index), Owner(digest, index)).unlink(missing_ok=True)
+
+    def run_round(self, indices, round_number, label):
+        for index in indices:
+            if round_number > 1:
+                self.clients[index].get_labels(round_number - 1, HANG_TIMEOUT_SECONDS)
+            vote = np.full(PROBE_COUNT, label)
+            self.clients[index].submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS)
+        assert {self.read_label(index, round_number) for index in indices} == {label}
+
+    def read_label(self, index, round_number):
+        return self.clients[index].get_labels(round_number, HANG_TIMEOUT_SECONDS)[0]
+
+    def check_stall(self, indices):
+        time.sleep(STALL_SECONDS)
+        assert {read_state(self.clients[index]) for index in indices} == {"catching_up"}
+
+    def recover(self, index, *options, exit_code=0):
+        arguments = ["cluster", "recover", self.directory, self.get_path(index), *options]
+        return " ".join(run_command(*arguments, exit_code=exit_code).split())
+
+
+def format_options(indices):
+    return [f"--peer={index}" for index in indices]
+
+
+def restore_path(backup_path, path, is_in_place):
+    if not is_in_place:
+        shutil.rmtree(path)
+    shutil.copytree(backup_path, path, dirs_exist_ok=True)
+
+
+@pytest.fixture
+def create_network(create_running_cluster):
+    """Return a function that creates a network in which round 1 is final, with the label 1."""
+
+    def create(peer_count):
+        network = Network(create_running_cluster(peer_count, straggler_timeout_seconds=1.0))
+        network.run_round(range(peer_count), 1, 1)
+        return network
+
+    return create
+
+
+def back_up_peers(network, indices, backup_path):
+    network.stop_peers(indices)
+    for index in indices:
+        shutil.copytree(network.get_path(index), backup_path / str(index))
+    network.start_peers(indices)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_in_place", "is_rebooted"),
+    [("state", False, True), ("state", True, True), (".", False, False), (".", True, False)],
+)
+def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_it(
+    create_network, tmp_path, name, is_in_place, is_rebooted
+):
+    network, peers = create_network(3), range(3)
+    back_up_peers(network, peers, tmp_path)
+    network.run_round(peers, 2, 2)
+    network.stop_peers(peers)
+    for index in peers:
+        restore_path(tmp_path / str(index) / name, network.get_path(index) / name, is_in_place)
+    if is_rebooted:
+        network.reboot_hosts()
+    network.start_peers(peers, is_ready=False)
+    network.check_stall(peers)
+    status = network.clients[0].get_status()
+    assert "restored from a backup" in status.progress.reason
+    assert "cluster recover" in status.remedy
+
+    assert "add --after-round 1" in network.recover(0, exit_code=1)
+    assert "continues after round 1" in network.recover(0, "--after-round=1")
+    network.run_round(peers, 2, 3)
+    assert network.read_label(2, 1) == 1
+    assert "the operator" in network.clients[1].get_record(2).aborted_attempts[0].reason
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_restored_directories_wait_for_the_peer_that_remembers(
+    create_network, tmp_path, is_in_place
+):
+    network = create_network(5)
+    back_up_peers(network, [0, 1], tmp_path)
+    network.run_round(range(5), 2, 2)
+    network.stop_peers([3, 4])
+    network.run_round(range(3), 3, 3)
+    network.stop_peers(range(3))
+    for index in (0, 1):
+        restore_path(tmp_path / str(index), network.get_path(index), is_in_place)
+    network.reboot_hosts()
+    network.start_peers([0, 1, 3, 4], is_ready=False)
+    network.check_stall([0, 1, 3, 4])
+    assert "moved or restored" in network.clients[0].get_status().progress.reason
+    output = network.recover(0, "--after-round=2", "--timeout=8", exit_code=1)
+    assert "these servers do not answer: 2" in output
+
+    network.start_peers([2])
+    assert {network.read_label(index, 3) for index in range(5)} == {3}
+
+
+def test_later_backup_is_detected_after_an_earlier_one_was_recovered(create_network, tmp_path):
+    network = create_network(1)
+    back_up_peers(network, [0], tmp_path / "early")
+    for number in range(2, 12):
+        network.run_round([0], number, 2)
+    back_up_peers(network, [0], tmp_path / "late")
+    for name in ("early", "late"):
+        network.stop_peers([0])
+        restore_path(tmp_path / name / "0/state", network.get_path(0) / "state", is_in_place=False)
+        network.reboot_hosts()
+        network.start_peers([0], is_ready=False)
+        assert "restored from a backup" in network.clients[0].get_status().progress.reason
+        network.recover(0, f"--after-round={network.clients[0].get_status().last_final_round}")
+
+
+def test_exported_network_continues_and_then_tolerates_a_failure(create_network, tmp_path):
+    network = create_network(5)
+    network.stop_peers(range(5))
+    run_command("cluster", "export", network.directory, tmp_path / "share")
+    moved = Network(load_cluster(tmp_path / "share"))
+    try:
+        moved.start_peers(range(5))
+        moved.stop_peers([4])
+        moved.run_round(range(4), 2, 2)
+    finally:
+        stop_cluster(moved.cluster)
+
+
+@pytest.mark.parametrize(("peer_count", "lost_count"), [(3, 1), (5, 2)])
+def test_plain_restart_does_not_stop_a_network_that_has_lost_peers(
+    create_network, peer_count, lost_count
+):
+    network, running = create_network(peer_count), range(peer_count - lost_count)
+    network.stop_peers(range(len(running), peer_count))
+    network.stop_peers(running)
+    network.start_peers(running)
+    network.run_round(running, 2, 2)
+
+
+def test_first_start_needs_only_a_quorum(create_stopped_cluster):
+    network = Network(create_stopped_cluster(4, straggler_timeout_seconds=1.0))
+    network.start_peers(range(3))
+    network.run_round(range(3), 1, 1)
+
+
+def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_network):
+    network = create_network(4)
+    assert "needs no recovery" in network.recover(0, "--after-round=1")
+    network.stop_peers([3])
+    assert "has a quorum" in network.recover(0, "--after-round=1", "--lost=3", exit_code=1)
+    network.stop_peers([0])
+    network.reboot_hosts()
+    network.start_peers([0], is_ready=False)
+    with pytest.raises(ClientError):
+        network.clients[1].submit_vote(2, np.full(PROBE_COUNT, 2), timeout=0)
+    wait_until(lambda: network.clients[1].get_status().cause == "no_quorum")
+    assert "restarted: 1" in network.clients[1].get_status().progress.reason
+    options = ["--after-round=1", "--lost=3"]
+    assert "but answer: 2" in network.recover(1, *options, "--lost=2", "--timeout=8", exit_code=1)
+
+    network.recover(1, *options)
+    network.run_round(range(3), 2, 2)
+    assert network.clients[0].get_status().registered_count == 3
+
+
+@pytest.mark.parametrize("fault", ["deleted", "damaged"])
+def test_network_that_has_lost_most_disks_continues_from_the_last_one(create_network, fault):
+    network = create_network(3)
+    network.stop_peers([0, 1])
+    for index in (0, 1):
+        if fault == "deleted":
+            shutil.rmtree(network.get_path(index) / "state")
+        else:
+            path = network.get_path(index) / "state/peer.sqlite"
+            path.write_bytes(path.read_bytes().replace(b"row_count", b"sow_count"))
+    network.start_peers([0, 1], is_ready=False)
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+    network.check_stall([0, 1])
+
+    network.recover(0, "--after-round=1")
+    network.run_round(range(3), 2, 2)
+    assert network.read_label(1, 1) == 1
+
+
+def test_recovery_follows_a_rotation_that_the_chain_lacks(create_network, tmp_path):
+    network = create_network(3)
+    run_command("keys", "rotate", network.directory, "--output", tmp_path / "orders.json")
+    network.stop_peers([1, 2])
+    network.recover(0, "--after-round=1", "--lost=1", "--lost=2")
+    status = network.clients[0].get_status()
+    assert status.registered_count == 1 and status.key_sequence > 0
+    network.run_round([0], 2, 2)

@@ -1,0 +1,132 @@
+"""One incarnation of each key counts as fresh, and what no peer can detect."""
+
+import pytest
+
+from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.simulation.violation import ViolationError
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    get_status,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+
+def start_with_boot_records(peer_count):
+    simulation = start_network(peer_count)
+    for node in simulation.nodes.values():
+        node.has_boot_record = True
+    run_round(simulation, range(peer_count))
+    simulation.scheduler.advance_time(3)  # until the decision is fsynced
+    return simulation
+
+
+def finish_round_without(simulation, stopped_peers):
+    """Return once only the other peers have round 2, and all are stopped."""
+    simulation.stop_peers(stopped_peers)
+    run_round(simulation, set(simulation.nodes) - set(stopped_peers))
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers(simulation.nodes)
+
+
+def check_round_stays_final(simulation, peers):
+    """The simulator raises `ViolationError` if `peers` take round 2 for open, or decide it."""
+    simulation.start_peers(peers)
+    submit_votes(simulation, peers)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert {get_status(simulation, peer).state for peer in peers} == {"catching_up"}
+
+
+@pytest.mark.parametrize(("peer_count", "running_count"), [(3, 2), (4, 3), (5, 3), (10, 6)])
+def test_60_percent_continue_after_all_of_them_restart(peer_count, running_count):
+    simulation = start_with_boot_records(peer_count)
+    for _ in range(2):
+        simulation.stop_peers(range(peer_count))
+        start_peers(simulation, range(running_count))
+        run_round(simulation, range(running_count))
+
+
+def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
+    simulation = start_with_boot_records(3)
+    node = simulation.nodes[0]
+    node.stop_process()
+    original, copy = node.storage, node.storage.copy_contents()
+    copy.origin = DiskOrigin.COPIED
+    node.replace_storage(copy)
+    start_peers(simulation, [0])
+    run_round(simulation, range(3))
+    simulation.scheduler.advance_time(3)
+    finish_round_without(simulation, [2])
+
+    assert original.origin is DiskOrigin.CURRENT  # its own host knows of no later commit
+    node.replace_storage(original)
+    simulation.invariants._starts.pop(0)  # so its earlier answers are not taken for its own
+    check_round_stays_final(simulation, [0, 2])
+
+
+@pytest.mark.parametrize(
+    "origin",
+    [
+        DiskOrigin.RESTORED,
+        DiskOrigin.COPIED,
+        pytest.param(
+            DiskOrigin.UNVERIFIED,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ViolationError,
+                reason="disk-1: a rollback of two whole volumes looks like two reboots",
+            ),
+        ),
+    ],
+)
+def test_two_of_five_are_rolled_back_while_the_peer_that_remembers_is_down(origin):
+    simulation = start_with_boot_records(5)
+    backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (0, 1)}
+    finish_round_without(simulation, [3, 4])
+    for peer, backup in backups.items():
+        backup.origin = origin
+        simulation.nodes[peer].replace_storage(backup)
+    check_round_stays_final(simulation, [0, 1, 3, 4])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="disk-1: restoring every server's whole directory on another host looks like a move",
+)
+def test_all_directories_are_restored_on_other_hosts():
+    simulation = start_with_boot_records(3)
+    backups = {peer: node.storage.copy_contents() for peer, node in simulation.nodes.items()}
+    finish_round_without(simulation, [])
+    for peer, backup in backups.items():
+        backup.origin = DiskOrigin.COPIED
+        simulation.nodes[peer].replace_storage(backup)
+    check_round_stays_final(simulation, range(3))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="disk-5: a snapshot of a machine's memory and disk has the incarnation of its original",
+)
+def test_machine_snapshot_is_resumed_while_the_peer_that_remembers_is_down():
+    simulation = start_with_boot_records(3)
+    snapshot = simulation.nodes[0].storage.copy_contents()
+    snapshot.origin = DiskOrigin.CURRENT  # the boot record is in the snapshot too
+    finish_round_without(simulation, [2])
+    simulation.nodes[0].replace_storage(snapshot)
+    check_round_stays_final(simulation, [0, 2])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ViolationError,
+    reason="disk-8: a reboot looks like a rollback of the volume, so only the operator can go on",
+)
+def test_three_of_four_continue_after_a_reboot():
+    simulation = start_with_boot_records(4)
+    simulation.stop_peers([0, 3])
+    simulation.nodes[0].storage.origin = DiskOrigin.UNVERIFIED
+    start_peers(simulation, [0])
