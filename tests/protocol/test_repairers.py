@@ -93,3 +93,20 @@ def test_round_of_a_small_network_survives_its_first_servers_in_a_large_one(old_
         for peer in set(stored.values()) - set(cell.holders):  # each one finds its share
             arguments = (peer, HEIGHT, old.placement, depth, MAXIMUM_FRAGMENT_COUNT)
             assert cell.index in current.list_repair_cells(*arguments)
+
+
+@pytest.mark.parametrize(("lost_count", "max_failure_count"), [(72, 0), (80, 20)])
+def test_round_from_the_outage_of_one_site_survives_losses_at_the_others(
+    lost_count, max_failure_count
+):
+    """Three sites have 80 peers each. The tolerated loss is 72 peers."""
+    old, current = build_layout(range(240)), build_layout(range(240), absent=range(80))
+    cells, random = assign_cells(old, current, reachable=current.reachable), Random(0)
+
+    def is_round_lost(lost_peers):
+        counts = (sum(peer not in lost_peers for peer in stored.values()) for stored in cells)
+        return min(counts) < old.slice_count
+
+    assert not is_round_lost(range(80, 80 + lost_count))
+    losses = (set(random.sample(range(80, 240), lost_count)) for _ in range(1_000))
+    assert sum(map(is_round_lost, losses)) <= max_failure_count

@@ -4,6 +4,7 @@ A holder keeps its fragment while it is present. *Repairers* take the fragments 
 further parity, until the round survives the tolerated loss of today's peers.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
@@ -12,7 +13,7 @@ from itertools import chain, islice
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.placement.layout import Cell, Layout
-from tallynet.protocol.placement.placement import TOLERATED_LOSS_PERCENT
+from tallynet.protocol.placement.placement import LOSS_MARGIN_DEVIATIONS, TOLERATED_LOSS_PERCENT
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 # So many peers of each absent holder's ring may do its work in a read, before any repair.
@@ -35,7 +36,8 @@ class RepairView:
     available: PeerSet  # the servers that the last decision lists as reachable and not leaving
     present: PeerSet  # those, and the servers that have been unreachable only briefly
     ring: PeerSet  # the available servers that can be repairers
-    always_on_count: int
+    tolerated_count: int  # of the always-on peers: the loss that a round must survive
+    reachable_count: int  # of the always-on peers
     cell_count: int  # as if all of `present` were reachable
     slice_count: int
 
@@ -52,11 +54,18 @@ class RepairView:
         cell_count = min(old_cell_count, self.cell_count)
         server_count = len(self.ring) // cell_count
         loss_count = min(
-            self.always_on_count * TOLERATED_LOSS_PERCENT // 100 // cell_count,
+            self.tolerated_count // cell_count,
             server_count * MAX_SERVER_LOSS_PERCENT // 100,
             server_count - self.slice_count,  # what a new round survives
         )
         return min(max(1, loss_count), len(self.ring) - 1)
+
+    def compute_random_loss_count(self, peer_count: int) -> int:
+        """Return how many of `peer_count` peers a random loss among the reachable ones can take."""
+        total, lost = self.reachable_count, min(self.tolerated_count, self.reachable_count)
+        variance = peer_count * lost * (total - lost) * max(0, total - peer_count)
+        margin = math.isqrt(LOSS_MARGIN_DEVIATIONS**2 * variance // total**3)
+        return min(peer_count * lost // total + margin, self.compute_loss_count(1))
 
 
 @lru_cache(maxsize=2)
@@ -64,13 +73,16 @@ def build_repair_view(layout: Layout, recently_reachable: PeerSet) -> RepairView
     placement = layout.placement
     servers = PeerSet.from_mask(placement.is_dialable) - layout.leaving
     available, present = servers & layout.reachable, servers & recently_reachable
+    always_on = placement.registry.acceptors - layout.leaving
+    cell_count = max(1, round(placement.cell_count * len(present) / max(1, len(available))))
     return RepairView(
         layout,
         available,
         present,
         layout.repairers,
-        len(placement.registry.acceptors - layout.leaving),
-        max(1, round(placement.cell_count * len(present) / max(1, len(available)))),
+        len(always_on) * TOLERATED_LOSS_PERCENT // 100,
+        max(1, len(always_on & layout.reachable)),
+        cell_count,
         placement.slice_count,
     )
 
@@ -95,9 +107,10 @@ def assign_stored_fragments(
     for index in range(MAXIMUM_FRAGMENT_COUNT):
         if index in peers:
             continue
-        is_complete = index >= len(cell.holders)
-        if is_complete and sum(sorted(loads.values(), reverse=True)[loss_count:]) >= slice_count:
-            break
+        if index >= len(cell.holders):
+            lost_count = max(loss_count, view.compute_random_loss_count(len(loads)))
+            if sum(sorted(loads.values(), reverse=True)[lost_count:]) >= slice_count:
+                break
         candidates = view.layout.iterate_repairers(height, cell.index, index)
         peers[index] = _select_least_loaded(islice(candidates, view.ring_depth), loads)
         loads[peers[index]] += 1
