@@ -2,11 +2,11 @@
 
 import pytest
 
+from tallynet.consensus.messages import Accept
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.history import LabelsReply
-from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.keys import generate_operator_key
@@ -104,7 +104,7 @@ def test_server_that_is_down_at_the_first_decision_still_hands_over(lost_type):
 def test_share_of_a_new_server_that_is_down_is_not_left_behind():
     simulation = grow_single_server(FragmentsReply)
     submit_removals(simulation, 1, [OLD_SERVER])
-    wait_for_state(simulation, 1, "accepted")
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 30, "the first decision")
     simulation.stop_peers([3])
     simulation.network.lost_types = set()
     wait_for_removal(simulation, [OLD_SERVER])
@@ -112,6 +112,20 @@ def test_share_of_a_new_server_that_is_down_is_not_left_behind():
 
     for round_number in range(1, OLD_ROUND_COUNT + 1):
         read_tally(simulation, 1, round_number)
+
+
+def test_removal_waits_while_most_remaining_servers_are_down():
+    members = [build_member(index, accepts_inbound=index < 4) for index in range(10)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(10))
+    simulation.stop_peers([2, 3])
+    submit_removals(simulation, 1, [OLD_SERVER])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert OLD_SERVER in simulation.registered
+    assert "remove peers 2, 3" in wait_for_state(simulation, 1, "blocked")
+
+    start_peers(simulation, [2, 3])
+    wait_for_removal(simulation, [OLD_SERVER])
 
 
 @pytest.mark.parametrize("fault", ["pause", "restart", "rotation"])
@@ -157,6 +171,9 @@ def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost
     reason = wait_for_state(simulation, 1, "blocked")
     assert "without peer 0" in reason
     assert loss in reason
+    submit_removals(simulation, 3, [OLD_SERVER])  # it must not pass for a handover in progress
+    assert get_status(simulation, 3).pending_removals.state == "submitted"
+    assert wait_for_state(simulation, 3, "blocked") == reason
 
     submit_removals(simulation, 2, [OLD_SERVER], is_loss_confirmed=True)
     wait_for_removal(simulation, [OLD_SERVER])
@@ -292,20 +309,20 @@ def test_no_peer_applies_a_removal_that_only_the_removed_peers_have_accepted():
     simulation = start_network(12, FIXED_RATES)
     run_round(simulation, range(12))
     submit_removals(simulation, 11, range(9))
-    wait_for_state(simulation, 11, "accepted")
-    height = simulation.chain.epoch.height
+    simulation.wait_until(lambda: simulation.chain.epoch.layout.leaving, 30, "the first decision")
+    height, stalled = simulation.chain.epoch.height, []
 
-    def lose_proposals(_, destination, frame):
-        if destination >= 9:
-            frame[:] = [
-                m for m in frame if not (type(m) is RelayRequest and hasattr(m.request, "entries"))
-            ]
+    def stall_remaining_disks(process, _, frame):
+        if not stalled and any(type(getattr(m, "request", None)) is Accept for m in frame):
+            stalled.extend({9, 10, 11} - {process.index})
+            for peer in stalled:
+                simulation.nodes[peer].disk_stall_end_time = simulation.scheduler.now + 6
 
-    simulation.hooks.on_send.insert(0, lose_proposals)
-    simulation.scheduler.advance_time(60)
+    simulation.hooks.on_send.append(stall_remaining_disks)
+    simulation.wait_until(lambda: stalled, TIMEOUT_SECONDS, "the proposal")
+    simulation.scheduler.advance_time(5)
     assert len(simulation.registered) == 12
 
-    simulation.hooks.on_send.remove(lose_proposals)
     wait_for_removal(simulation, range(9))
     disks = [simulation.nodes[peer].storage for peer in range(9, 12)]
     assert sum(disk.read_row(Key(Table.CHOSEN, height)) is not None for disk in disks) >= 2

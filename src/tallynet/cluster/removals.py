@@ -49,8 +49,12 @@ def submit_batch(
         if status.cause == "removed":
             progress.registered.discard(status.peer)
         pending, is_expired = status.pending_removals, time.monotonic() >= deadline
-        is_accepted = not progress.unrecorded and pending and pending.state == "accepted"
-        if not progress.registered or (is_accepted and (progress.is_reachable or is_expired)):
+        state = None if pending is None or progress.unrecorded else pending.state
+        if (
+            not progress.registered
+            or (state == "accepted" and progress.is_reachable)
+            or (state in ("accepted", "submitted") and is_expired)
+        ):
             return progress.registered
         _check_pending_batch(status, progress, is_expired)
         time.sleep(POLL_SECONDS)

@@ -23,6 +23,7 @@ class _Batch:
     reply: RemovalReply | None = None
     checked_height: int = 0
     is_recorded: bool = False  # whether a decision has accepted it
+    is_repeated: bool = False  # whether one had before this submission
 
 
 class RemovalBatches:
@@ -48,8 +49,9 @@ class RemovalBatches:
             for batch in self._batches
             if batch.peers != peers and (batch.reply is None or batch.reply.verdict != "refused")
         ]
-        self._batches.append(_Batch(removals, peers, public_key, self._clock.now))
+        self._batches.append(batch := _Batch(removals, peers, public_key, self._clock.now))
         self.discard_removals()
+        batch.is_repeated = batch.is_recorded
 
     def handle_reply(self, reply: RemovalReply) -> None:
         for batch in self._batches:
@@ -89,7 +91,8 @@ class RemovalBatches:
         batch, reply = self._batches[-1], self._batches[-1].reply
         if batch.is_recorded and reply is not None and reply.verdict == "blocked":
             return PendingRemovals(len(peers), "blocked", reply.reason)
-        if batch.is_recorded:
+        # An operator who repeats a batch is told why it waits, which only the proposer knows.
+        if batch.is_recorded and (reply is not None or not batch.is_repeated):
             return PendingRemovals(len(peers), "accepted", reason)
         if reply is None:
             return PendingRemovals(len(peers), "submitted", "the proposer has not answered yet")

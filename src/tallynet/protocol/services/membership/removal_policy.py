@@ -39,7 +39,7 @@ class RemovalPlan(NamedTuple):
     refusals: Mapping[PeerSet, str] = {}  # by batch
     # Why the accepted removals of this and earlier decisions wait.
     verdict: tuple[Verdict, str] = ("accepted", "")
-    needs_layout: bool = False  # whether shares must move away from servers that have failed
+    needs_layout: bool = False  # whether shares must move, since servers have failed or returned
 
 
 def collect_indices(changes: Iterable[Removal | Member]) -> PeerSet:
@@ -99,7 +99,7 @@ class RemovalPolicy:
             pending & self._servers if has_successor else NO_PEERS,
             refusals,
             self._explain_delay(pending, confirmed, joined, fleet),
-            bool(pending and has_successor) and not self._has_enough_keepers(fleet.reachable),
+            bool(pending and has_successor) and self._is_layout_outdated(pending, fleet.reachable),
         )
 
     @cached_property
@@ -116,6 +116,17 @@ class RemovalPolicy:
         return bool(self._keepers) and all(
             len(peers & group) >= count_required_fragments(len(group))
             for group in (self._keepers, self._keepers & self._epoch.layout.repairers)
+        )
+
+    def _has_most_servers(self, peers: PeerSet, pending: PeerSet) -> bool:
+        """Otherwise the shares of an outage's few survivors would be the only copies."""
+        remaining = self._servers - pending
+        return 2 * len(peers & remaining) > len(remaining)
+
+    def _is_layout_outdated(self, pending: PeerSet, reachable: PeerSet) -> bool:
+        has_most_keepers = self._has_most_servers(self._keepers & reachable, pending)
+        return not self._has_enough_keepers(reachable) or (
+            self._has_most_servers(reachable, pending) and not has_most_keepers
         )
 
     def _select_applicable(
@@ -137,7 +148,8 @@ class RemovalPolicy:
         handed_over = NO_PEERS
         if self._has_enough_keepers(responders - evidence.taking_over):
             handed_over = pending - self._servers
-            if fleet.is_final or not evidence.carrying_votes:
+            is_carried = fleet.is_final or not evidence.carrying_votes
+            if is_carried and self._has_most_servers(self._keepers & responders, pending):
                 handed_over |= self._select_non_holders(pending, responders)
         if (self._keepers & responders) - evidence.lacking_labels:
             return handed_over | (pending - self._servers)
@@ -222,6 +234,11 @@ class RemovalPolicy:
                 f"without {format_peers(silent)}, the network may lose {' and '.join(losses)}. "
                 "Start or reconnect each of those peers. If one is gone for good, sign its removal "
                 f"with {CONFIRMATION_COMMAND}"
+            )
+        if pending & self._servers and not self._has_most_servers(fleet.reachable, pending):
+            return "blocked", (
+                "half or more of the servers that would remain are unreachable. Start, reconnect "
+                f"or remove {format_peers(self._servers - pending - fleet.reachable)}"
             )
         return "accepted", "the other peers first copy labels and fragments"
 
