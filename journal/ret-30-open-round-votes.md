@@ -3,7 +3,8 @@
 ## Found
 
 A lead of the testers, models, which a directed simulation confirmed while ret-1 was fixed. The only server held the vote
-of a sleeping phone, and was removed before its successor had carried that vote over.
+of a sleeping phone, and was removed before its successor had carried that vote over. The core tester, a model, showed
+it independently on real processes, with no fault: 4 of 6 servers on thin links were removed 7 s into the carry-over.
 
 ## Cause
 
