@@ -8,11 +8,13 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
+from tallynet.simulation.carry_over import CarryOverChecker
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.margins import check_round_margin, wait_for_shares
+from tallynet.simulation.offline_voters import OfflineVoters
 from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
@@ -43,6 +45,7 @@ class Phases:
         # asleep, and the round may wait for its participation target.
         self._sleep_seconds = 4 * self._scenario.sleep.day_seconds
         self._core = NO_PEERS
+        CarryOverChecker(simulation)
 
     def run_scenario(self) -> None:
         simulation = self._simulation
@@ -57,6 +60,7 @@ class Phases:
         elif self._scenario.is_fault_free:
             self._run_phase(self._run_without_faults, max_abort_count=0)
             self._run_phase(self._run_recovery_phase, max_abort_count=0)
+            self._run_phase(self._run_offline_voter_phase, MAX_ABORT_COUNT)
             if self._scenario.sleep.day_seconds:
                 self._run_quiet_phase()
         elif self._scenario.disk_model is DiskModel.UNLIMITED_WIPES:
@@ -67,6 +71,7 @@ class Phases:
             self._run_phase(self._run_safety_phase, max_abort_count=math.inf)
             self._run_phase(self._run_liveness_phase, MAX_ABORT_COUNT)
             self._run_phase(self._run_recovery_phase, MAX_ABORT_COUNT)
+            self._run_phase(self._run_offline_voter_phase, MAX_ABORT_COUNT)
 
     def _run_phase(self, run_phase: Callable[[], None], max_abort_count: float) -> None:
         with enforce_budgets(self._simulation, max_abort_count):
@@ -89,6 +94,10 @@ class Phases:
         self._traffic.stop_random_requests()
         if simulation.count_marks()[Mark.MESSAGE_REFUSED]:
             raise ViolationError("fault_free", "a peer has refused a message for its sender's role")
+
+    def _run_offline_voter_phase(self) -> None:
+        timeout = ROUND_TIMEOUT_SECONDS + self._scenario.sleep.day_seconds  # for the target
+        OfflineVoters(self._simulation, self._bounds, timeout).run_round()
 
     def _run_quiet_phase(self) -> None:
         """One peer votes, and half of the intermittent ones sleep, so the round stays open."""
