@@ -6,15 +6,18 @@ import pytest
 from tallynet.protocol.chain.saved_vote import SavedVote
 from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.dispersal import Admission
+from tallynet.protocol.messages.tallying import ClosedSetReply
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
     join_peers,
+    list_running_peers,
     run_round,
     start_network,
     start_peers,
@@ -140,3 +143,57 @@ def test_restarted_voter_refuses_another_vector_after_an_abort():
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
 
     assert poll_vote(simulation, voter, THIRD) is VoteState.ALREADY_VOTED
+
+
+def test_acknowledgement_survives_a_stop_and_the_loss_of_every_other_copy():
+    simulation, voter = start_with_voter(retained_round_count=1)
+    others = [peer for peer in PEERS if peer != voter]
+    simulation.hooks.on_answer.append(
+        lambda process, *_: process.index == voter and simulation.stop_peers([voter])
+    )
+    admit_votes(simulation, [voter])
+    assert simulation.nodes[voter].storage.read_row(Key(Table.ADMISSION, 2)) is not None
+    run_round(simulation, others)
+    simulation.network.lost_types = {ClosedSetReply}
+    start_peers(simulation, [voter])
+
+    assert poll_vote(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+
+def test_second_vector_is_refused_in_the_open_round_after_a_lost_disk():
+    simulation, voter = start_with_voter()
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    join_peers(simulation, 1)  # the abort must not revive the refused vector
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_vote_whose_holders_are_all_gone_gets_a_definite_answer(is_disk_lost):
+    members = [build_member(index, is_intermittent=index == 12) for index in range(13)]
+    simulation = start_network(members, holders_per_cell=3)
+    simulation.clients[12].set_vector(1, FIRST)
+    cell = simulation.chain.epoch.layout.get_cell(12)
+    run_round(simulation, range(13))
+    simulation.stop_peers(cell.voters)
+    if is_disk_lost:
+        simulation.wipe_peer(12)
+    start_peers(simulation, [12])
+
+    expected = VoteState.UNKNOWN if is_disk_lost else VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, 12, FIRST) is expected
+
+
+def test_acknowledgement_is_repeated_although_the_abort_has_lost_the_vote():
+    members = [build_member(index, is_intermittent=index == 12) for index in range(13)]
+    simulation = start_network(members, holders_per_cell=3)
+    assert wait_for_answer(simulation, 12, FIRST) is VoteState.ACKNOWLEDGED
+    simulation.stop_peers([12, *simulation.chain.epoch.layout.get_cell(12).holders])
+    assert 12 not in run_round(simulation, list_running_peers(simulation)).counted
+    start_peers(simulation, [12])
+
+    assert poll_vote(simulation, 12, FIRST) is VoteState.ACKNOWLEDGED
+    assert poll_vote(simulation, 12, SECOND) is VoteState.ROUND_CLOSED

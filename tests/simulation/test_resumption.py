@@ -2,6 +2,9 @@
 
 import pytest
 
+from tallynet.consensus.messages import Accept
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.reports import CellReport, CloseRequest
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -12,20 +15,24 @@ from tests.simulation.support import (
     start_peers,
 )
 
-PHONE_COUNT = 10
+PHONE_COUNT = 12
 
 
-def start_with_offline_voters(server_count, voter_count):
-    """Return a simulation in which only intermittent peers have voted, and all have stopped."""
+def start_fleet(server_count, phone_count):
     members = [
         build_member(index, is_intermittent=index >= server_count)
-        for index in range(server_count + PHONE_COUNT)
+        for index in range(server_count + phone_count)
     ]
-    simulation = start_network(
+    return start_network(
         members, FIXED_RATES, target_participation_percent=100, target_timeout_seconds=40.0
     )
-    phones = range(server_count, len(members))
-    admit_votes(simulation, phones[:voter_count])
+
+
+def start_with_offline_voters(server_count, phone_count):
+    """Return a simulation in which only the intermittent peers have voted, and have stopped."""
+    simulation = start_fleet(server_count, phone_count)
+    phones = range(server_count, server_count + phone_count)
+    admit_votes(simulation, phones)
     simulation.stop_peers(phones)
     return simulation
 
@@ -42,15 +49,31 @@ def test_round_becomes_final_after_all_always_on_peers_restart(server_count):
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == PHONE_COUNT
 
 
-@pytest.mark.parametrize("is_wipe", [False, True])
-def test_votes_are_reported_after_the_leader_and_the_proposer_restart(is_wipe):
-    simulation = start_with_offline_voters(5, voter_count=4)
+def test_round_becomes_final_after_the_leader_and_the_proposer_stop_during_the_proposal():
+    simulation = start_with_offline_voters(7, PHONE_COUNT)
     status = get_status(simulation, 0)
-    roles = {status.cell_leader, status.proposer}
-    simulation.stop_peers(roles)
-    if is_wipe:
-        simulation.wipe_peer(status.cell_leader)
-    simulation.start_peers(roles)
-    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
 
-    assert [get_status(simulation, peer).progress.vote_count for peer in range(5)] == [4] * 5
+    def stop_roles(_process, _sender, frame):
+        if any(type(item) is RelayRequest and type(item.request) is Accept for item in frame):
+            simulation.hooks.on_receive.remove(stop_roles)
+            roles = [status.cell_leader, status.proposer]
+            simulation.scheduler.call_later(0, simulation.stop_peers, roles)
+
+    simulation.hooks.on_receive.append(stop_roles)
+
+    assert len(simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted) == PHONE_COUNT
+
+
+def test_round_becomes_final_after_both_backups_have_yielded_their_roles():
+    simulation = start_fleet(7, PHONE_COUNT)
+    status, phones = get_status(simulation, 0), range(7, 7 + PHONE_COUNT)
+    cut = simulation.cut_off_peers([status.cell_leader, status.proposer])
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    simulation.scheduler.advance_time(20)
+    simulation.network.lost_types = {CellReport, CloseRequest}  # until both have yielded
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(15)
+    simulation.network.lost_types = set()
+
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == len(phones)

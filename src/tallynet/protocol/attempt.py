@@ -113,6 +113,7 @@ class Attempt:
         delay = max(environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds)
         self._warm_up_time: float | None = self._clock.now + delay
         self._is_decided = False
+        self._is_voting_reported = False
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
@@ -175,6 +176,7 @@ class Attempt:
             cell_acceptor,
             router,
             self.relay.has_proposal,
+            is_restarted=not freshness.has_proof,
         )
         self._proposer = Proposer(
             environment,
@@ -236,6 +238,17 @@ class Attempt:
 
     def submit_recovery(self, plan: RecoveryPlan) -> str:
         return self._proposer.submit_recovery(plan)
+
+    @property
+    def is_voting(self) -> bool:
+        """Whether this peer knows of a vote in the round."""
+        has_fragments = bool(self.store.fragments)
+        return has_fragments or self.round_status is not None or self._is_voting_reported
+
+    def handle_heartbeat_reply(self, is_voting: bool) -> None:
+        self._is_voting_reported |= is_voting
+        if self.is_voting:
+            self._connections.request_check()
 
     def announce_decision(self, decision_hash: bytes) -> None:
         """Both relay parents may be lost, so delegates tell their voters, and leaders holders."""
@@ -323,7 +336,7 @@ class Attempt:
         if self.voter.state != "admitted":
             absent = self._absent | self._detector.refusing
             leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
-            self._connections.ensure_connections(leaders)
+            self._connections.ensure_leader_connections(leaders)
         if self.voter.state != "none":
             self._connections.ensure_connections(self._standby_parents)
 

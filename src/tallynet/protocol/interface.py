@@ -74,12 +74,13 @@ class VoteState(enum.Enum):
     ROUND_CLOSED = "round_closed"
     ROUND_NOT_OPEN = "round_not_open"
     ALREADY_VOTED = "already_voted"
+    UNKNOWN = "vote_unknown"  # the peer has voted, but cannot tell whether this vector counts
     CATCHING_UP = "catching_up"
 
 
 class VoteResult(Struct, frozen=True):
     state: VoteState
-    attempt: int = 0  # set if `state` is ACKNOWLEDGED
+    attempt: int = 0  # the last that has acknowledged the vector; an aborted one if PENDING
 
 
 # Why the open round is not final. In the last two cases, the network is healthy.

@@ -130,8 +130,8 @@ class Peer:
         handlers: Handlers = {
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
-            Heartbeat: self._heartbeats.handle_heartbeat,
-            HeartbeatReply: self._heartbeats.handle_reply,
+            Heartbeat: self._handle_heartbeat,
+            HeartbeatReply: self._handle_heartbeat_reply,
             Decided: self._handle_decided,
             HistoryRequest: self._handle_history_request,
             HistoryPage: self._verifier.guard_handler(
@@ -327,6 +327,15 @@ class Peer:
             self._detector.end_round_trip(sender)
         else:
             self._meter.handle_reply(sender, pong.request_id)
+
+    def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        is_voting = self._attempt is not None and self._attempt.is_voting
+        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting)
+
+    def _handle_heartbeat_reply(self, sender: int, reply: HeartbeatReply) -> None:
+        self._heartbeats.handle_reply(sender, reply)
+        if self._attempt is not None and reply.height == self._history.height:
+            self._attempt.handle_heartbeat_reply(reply.is_voting)
 
     def _handle_history_request(self, sender: int, request: HistoryRequest) -> None:
         if self.is_diverged:  # a peer from before the fork must not follow this side

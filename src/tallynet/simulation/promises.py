@@ -139,6 +139,12 @@ class PromiseChecker:
         if state is VoteState.ROUND_NOT_OPEN:
             return round_number > last_final_round + 1
         submissions = self._submissions[round_number]
+        if state is VoteState.UNKNOWN and round_number <= last_final_round:
+            # With its disk, a peer knows each vector that it has acknowledged.
+            known = submissions.get((peer, vote_id))
+            was_acknowledged = known is not None and bool(known.acknowledged_attempts)
+            is_forgotten = not was_acknowledged or process.node.disk_loss_count > 0
+            return peer in self.rounds[round_number].counted and is_forgotten
         if state is not VoteState.ROUND_CLOSED and not any(
             voter == peer and other_id != vote_id for voter, other_id in submissions
         ):

@@ -14,6 +14,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
@@ -45,6 +46,14 @@ class _Watch:
     resume_time: float = -math.inf  # a ping before it would wait behind this peer's own data
 
 
+class Disconnection(NamedTuple):
+    """The start of a suspicion of a peer that had been heard."""
+
+    time: float
+    is_timeout: bool  # otherwise its connection has failed
+    has_exited: bool  # its host has closed the connection, or refused a new one
+
+
 class FailureDetector:
     def __init__(self, environment: Environment, get_height: Callable[[], int]) -> None:
         self._clock = environment.clock
@@ -61,6 +70,7 @@ class FailureDetector:
         self._heard_times: dict[int, float] = {}
         self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
         self._failure_times: dict[int, float] = {}  # when a failure last confirmed a suspicion
+        self._disconnections: dict[int, Disconnection] = {}
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
@@ -90,6 +100,10 @@ class FailureDetector:
 
     def has_failed_since(self, peer: int, time: float) -> bool:
         return self._failure_times.get(peer, -math.inf) >= time
+
+    def get_disconnection(self, peer: int) -> Disconnection | None:
+        """Return how `peer` was last lost. Suspicions without a message between them count once."""
+        return self._disconnections.get(peer)
 
     def find_unsuspected(self, candidates: Iterable[int]) -> int | None:
         """Like `select_peer`, but watch no peer."""
@@ -249,7 +263,7 @@ class FailureDetector:
             self._failure_times[peer] = self._clock.now
             self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
         elif peer != self._index:
-            self._suspect_peer(peer, Mark.PEER_SUSPECTED)
+            self._suspect_peer(peer, Mark.PEER_SUSPECTED, is_timeout=False, has_exited=is_refused)
             self._watches.pop(peer, None)  # the next watch pings at once
         peers = PeerSet.from_indices([peer])
         self._refusing = self._refusing | peers if is_refused else self._refusing - peers
@@ -306,7 +320,12 @@ class FailureDetector:
         if is_current and not was_heard and peer not in self.suspected:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)
 
-    def _suspect_peer(self, peer: int, mark: Mark) -> None:
+    def _suspect_peer(
+        self, peer: int, mark: Mark, is_timeout: bool = True, has_exited: bool = False
+    ) -> None:
+        last = self._disconnections.get(peer)
+        if self.was_heard(peer) and (last is None or self.was_heard_since(peer, last.time)):
+            self._disconnections[peer] = Disconnection(self._clock.now, is_timeout, has_exited)
         self.suspected |= (peers := PeerSet.from_indices([peer]))
         self._refusing -= peers
         self._overdue.discard(peer)

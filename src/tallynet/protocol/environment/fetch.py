@@ -7,6 +7,9 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.base import Message
 
+# The first pass over the sources can fail for stale suspicions, so a second one follows.
+UNPACED_PASS_COUNT = 2
+
 
 class Fetch:
     def __init__(
@@ -30,7 +33,7 @@ class Fetch:
         self._refused = {self._index}
         self._responders = {self._index}  # of all passes
         self.silent_sources: PeerSet | None = None  # set by a failure: those that never answered
-        self.failure_count = 0  # the first failure can be due to stale suspicions
+        self.failure_count = 0
         self._resume_time = self._expiry = self._clock.now
 
     @property
@@ -59,7 +62,11 @@ class Fetch:
             self._refused = {self._index}
             self._resume_time = self._clock.now + self._timing.retry_delay_seconds
             self._clock.schedule_tick()
-        elif self._retries.should_transmit(None, source):
+            return
+        # A refusal moves on at once. Later passes are paced, since the value is probably lost.
+        is_paced = self.failure_count >= UNPACED_PASS_COUNT
+        key = None if is_paced else (self.failure_count, len(self._refused))
+        if self._retries.should_transmit(key, source):
             self._outbox.send_message(source, self._build_request())
 
 

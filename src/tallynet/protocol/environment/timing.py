@@ -202,6 +202,11 @@ class Timing:
         return self.ping_timeout_seconds + self.ping_interval_seconds
 
     @property
+    def redial_timeout_seconds(self) -> float:
+        """The same, if only the voter's next ping shows it that its connection is broken."""
+        return self.heartbeat_interval_seconds + self.dial_timeout_seconds
+
+    @property
     def initial_hedge_timeout_seconds(self) -> float:
         """The hedge timeout of a process that has measured no round trip yet."""
         return self.ping_timeout_seconds / 4

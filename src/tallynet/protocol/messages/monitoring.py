@@ -15,6 +15,7 @@ class Heartbeat(Message, tag=90):
 class HeartbeatReply(Message, tag=91):
     node: Natural
     fleet_count: Natural | None  # of reachable peers
+    is_voting: bool = False  # whether the sender knows of a vote at its height
 
 
 class AttendanceRequest(AttemptMessage, tag=92):

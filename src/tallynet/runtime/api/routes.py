@@ -50,6 +50,10 @@ _VOTE_CONFLICTS = {
     VoteState.ROUND_CLOSED: "round {} is final without this vector",
     VoteState.ROUND_NOT_OPEN: "round {} is not open yet",
     VoteState.ALREADY_VOTED: "this peer has voted with a different vector in round {}",
+    VoteState.UNKNOWN: (
+        "this peer has a vote in round {}, but the holders that it reaches cannot tell whether "
+        "this vector is counted"
+    ),
 }
 
 _Result = TypeVar("_Result")

@@ -68,6 +68,7 @@ class CellLeader:
         acceptor: DurableAcceptor,
         router: Router,
         has_proposal: Callable[[], bool],
+        is_restarted: bool,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -86,7 +87,7 @@ class CellLeader:
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
-        self._presence = VoterPresence(environment, detector, epoch, cell)
+        self._presence = VoterPresence(environment, detector, epoch, cell, is_restarted)
         self._predecessors = PredecessorWatch(
             environment, detector, cell.iterate_leaders(epoch.height)
         )

@@ -132,11 +132,21 @@ class CellReplicator:
                 self._start_ballot()
             return
         self._check_quorums(leader)
+        self._confirm_ballot(leader)
         # While replies arrive, the other requests may still be queued on the uplink.
         is_quiet = self._clock.now >= self._progress_time + self._timing.retry_delay_seconds
         for holder in self._cell.holders:
             if is_quiet or not self._has_been_sent(holder, len(leader.entries)):
                 self._repeat_request(leader, holder)
+
+    def _confirm_ballot(self, leader: Leader) -> None:
+        """An idle leader would never learn that a backup has admitted votes in a higher ballot."""
+        check_time = self._progress_time + self._timing.reminder_interval_seconds
+        if leader.is_prepared and self._clock.now >= check_time:
+            self._progress_time = self._clock.now
+            request = CellRequest(self._height, leader.build_accept(len(leader.entries)))
+            for holder in self._cell.rule.members - self._detector.suspected:
+                self._outbox.send_message(holder, request)
 
     def _has_been_sent(self, holder: int, log_length: int) -> bool:
         """Return whether that much of the log was sent on the present connection."""

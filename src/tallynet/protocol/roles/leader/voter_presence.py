@@ -19,8 +19,15 @@ RETURNING_GROUP_PERCENT = 1
 
 class VoterPresence:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, epoch: Epoch, cell: Cell
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        epoch: Epoch,
+        cell: Cell,
+        is_restarted: bool,
     ) -> None:
+        """`is_restarted`: the voters may have connections to an earlier process of this peer."""
+        self._is_restarted = is_restarted
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
@@ -98,6 +105,8 @@ class VoterPresence:
         returned = self.find_returned_voters(self._timing.close_delay_seconds)
         if 100 * len(returned) >= RETURNING_GROUP_PERCENT * len(self.acceptors):
             return True
+        if any(map(self._may_reconnect, missing)):
+            return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
@@ -111,6 +120,18 @@ class VoterPresence:
             for voter in missing
         )
 
+    def _may_reconnect(self, voter: int) -> bool:
+        """Return whether the suspected `voter` may have lost nothing but its connection."""
+        if (loss := self._detector.get_disconnection(voter)) is None:
+            return False
+        seconds = self._timing.ping_timeout_seconds
+        if self._epoch.registry.members[voter].is_dialable:
+            if loss.is_timeout or self._detector.has_failed_since(voter, loss.time):
+                return False
+        elif not loss.has_exited:
+            seconds = self._timing.redial_timeout_seconds
+        return self._clock.now < loss.time + seconds
+
     def _set_connected_leaders(self, absent: PeerSet) -> None:
         self._absent = absent
         self._connected_leaders = self._cell.list_connected_leaders(self._epoch.height, absent)
@@ -119,10 +140,13 @@ class VoterPresence:
         self._update_dial_deadline()
 
     def _update_dial_deadline(self) -> None:
-        """The voters pass over a leader that refuses connections, since it has reset theirs."""
+        """The voters pass over a leader that refuses connections, once they have pinged it."""
         absent = self._absent | self._detector.refusing
         is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
-        deadline = min(self._dial_deadline, self._clock.now + self._timing.dial_timeout_seconds)
+        seconds = self._timing.dial_timeout_seconds
+        if self._is_restarted or self._index not in self._connected_leaders:
+            seconds = self._timing.redial_timeout_seconds  # a power loss resets no connection
+        deadline = min(self._dial_deadline, self._clock.now + seconds)
         self._dial_deadline = deadline if is_dialled else math.inf
 
     def _find_absent_voters(self) -> PeerSet:

@@ -80,7 +80,7 @@ class Heartbeats:
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 
-    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat, is_voting: bool) -> None:
         epoch, now, fleet_count = self._history.epoch, self._clock.now, None
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
             if max(heartbeat.node + 1, heartbeat.subtree_count) > len(epoch.layout.ranked):
@@ -96,7 +96,8 @@ class Heartbeats:
                 served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
                 self._clock.schedule_check(served.send_time)
             fleet_count = served.fleet_count
-        self._outbox.send_message(sender, HeartbeatReply(epoch.height, heartbeat.node, fleet_count))
+        reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count, is_voting)
+        self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
         self._detector.end_round_trip(sender)

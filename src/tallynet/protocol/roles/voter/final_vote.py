@@ -25,7 +25,7 @@ def check_final_vote(
         cell = store.get_voter_cell(voter)
         if (closed_set := store.fetch_closed_set(cell)) is None:
             if store.has_search_ended(cell):
-                return earlier or VoteResult(VoteState.PENDING)
+                return earlier or VoteResult(VoteState.UNKNOWN)
             return VoteResult(VoteState.PENDING, earlier_attempt)
         disk.write_row(key, counted_id := closed_set[voter])
         disk.request_sync()

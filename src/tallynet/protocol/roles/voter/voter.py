@@ -147,7 +147,7 @@ class Voter:
             time = self._clock.now + self._timing.retry_delay_seconds
             self._answer = (leader, session, min(time, reminder_time))
             self._clock.schedule_check(time)
-        return VoteState.CATCHING_UP
+        return VoteState.UNKNOWN
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now

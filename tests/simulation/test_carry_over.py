@@ -1,0 +1,231 @@
+"""An acknowledged vector survives an abort, and no silence is taken for a loss."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.interface import VoteState
+from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.messages.reports import InputLost
+from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.simulation.network import Cut
+from tallynet.simulation.reference import hash_integers
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    deliver_message,
+    get_status,
+    list_abort_reasons,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, wait_for_answer
+
+TIMING = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
+
+
+def start_fleet(server_count, phone_count, outbound_only_count=0, **settings):
+    """Return a simulation, its servers and its intermittent peers, which have the last indices."""
+    first_phone = server_count + outbound_only_count
+    members = [
+        build_member(i, accepts_inbound=i < server_count, is_intermittent=i >= first_phone)
+        for i in range(first_phone + phone_count)
+    ]
+    simulation = start_network(members, TIMING, **settings)
+    return simulation, list(range(server_count)), list(range(first_phone, len(members)))
+
+
+def cut_links(simulation, sources, destinations):
+    cut = Cut(PeerSet.from_indices(sources), PeerSet.from_indices(destinations))
+    simulation.network.cuts.append(cut)
+    return cut
+
+
+def abort_attempt(simulation, operator):
+    count = len(list_abort_reasons(simulation))
+    simulation.request_removal(simulation.nodes[operator].process, [99 + count])
+    simulation.wait_until(
+        lambda: len(list_abort_reasons(simulation)) > count, TIMEOUT_SECONDS, "the abort"
+    )
+
+
+def get_id(values):
+    return get_vote_id(hash_integers(values))
+
+
+@pytest.mark.parametrize("is_healed", [False, True])
+def test_holder_with_partial_links_drops_no_vote(is_healed):
+    simulation, servers, phones = start_fleet(12, 8)
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    status, cell = get_status(simulation, 0), simulation.chain.epoch.layout.cells[0]
+    roles = {status.cell_leader, status.proposer}
+    carrier = next(h for h in (next(cell.iterate_holders(p)) for p in phones) if h not in roles)
+    cut = cut_links(simulation, [carrier], set(servers) - roles)
+    abort_attempt(simulation, status.cell_leader)
+    voters = [peer for peer in servers if peer != carrier]
+    if is_healed:
+        simulation.scheduler.advance_time(20)
+        simulation.network.remove_cut(cut)
+        voters = voters[:4]  # the quorum needs every phone
+
+    assert set(phones) <= run_round(simulation, voters).counted.keys()
+
+
+def test_vote_is_carried_over_when_one_holder_returns_long_after_the_abort():
+    simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
+    cell = simulation.chain.epoch.layout.get_cell(phones[0])
+    voters = [phone for phone in phones if phone in cell.voters]
+    admit_votes(simulation, voters)
+    simulation.stop_peers([*phones, *cell.holders])
+    others = [peer for peer in servers if peer not in cell.holders]
+    admit_votes(simulation, others[:1])
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    simulation.scheduler.advance_time(100)
+    start_peers(simulation, cell.holders[:1])
+    simulation.scheduler.advance_time(20)
+
+    assert get_status(simulation, others[0]).progress.vote_count == len(voters) + 1
+
+
+def leave_unadmitted_vector(simulation, voter, holders):
+    """Have `holders` alone store `SECOND`, and `voter` then forget it. They stay cut off."""
+    backup = simulation.nodes[voter].storage.copy_contents()
+    others = set(simulation.nodes) - {voter, *holders}
+    cut = cut_links(simulation, [voter, *holders], others)
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(30)
+    assert simulation.ledger.heights[simulation.chain.epoch.height].vote_ids[voter]
+    simulation.nodes[voter].replace_storage(backup)
+    simulation.network.remove_cut(cut)
+    cut = simulation.cut_off_peers(holders)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    return cut
+
+
+def test_refused_vector_is_not_carried_over_by_its_only_holder():
+    simulation, servers, phones = start_fleet(6, 11, straggler_timeout_seconds=2.0)
+    cell, status = simulation.chain.epoch.layout.cells[0], get_status(simulation, 0)
+    roles = {status.cell_leader, status.proposer}
+    voter = next(phone for phone in phones if next(cell.iterate_holders(phone)) not in roles)
+    carrier = next(cell.iterate_holders(voter))
+    cut = leave_unadmitted_vector(simulation, voter, [carrier])
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    simulation.stop_peers([voter])
+    simulation.scheduler.advance_time(20)  # the queued fragments of `FIRST` are dropped
+
+    def hide_log(_process, destination, frame):
+        for index, message in enumerate(frame):
+            if (destination, message.height, type(message)) == (
+                carrier,
+                status.height,
+                CellRequest,
+            ):
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, hide_log)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(10)
+    abort_attempt(simulation, status.cell_leader)
+    simulation.scheduler.advance_time(20)
+
+    voters = [*servers, *(phone for phone in phones if phone != voter)]
+    assert run_round(simulation, voters).counted[voter] == get_id(FIRST)
+
+
+def test_vector_is_not_refused_while_a_cut_off_minority_could_carry_it_over():
+    simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=4)
+    status = get_status(simulation, 0)
+    minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
+    cut = leave_unadmitted_vector(simulation, voter, minority)
+    assert poll_vote(simulation, voter, SECOND) is VoteState.UNKNOWN
+
+    simulation.network.remove_cut(cut)
+    simulation.wait_until(
+        lambda: poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED,
+        TIMEOUT_SECONDS,
+        "the refusal",
+    )
+
+
+def test_second_vector_does_not_block_the_carry_over_by_holders_without_the_log():
+    simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=4)
+    leader = get_status(simulation, 0).cell_leader
+    survivors = [peer for peer in servers if peer != leader][:2]
+    cut = cut_links(simulation, [leader], survivors)
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([voter, *(set(servers) - set(survivors))])
+    simulation.network.remove_cut(cut)
+
+    assert run_round(simulation, [*survivors, *range(5, 9)]).counted.get(voter) == get_id(FIRST)
+
+
+def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
+    simulation, servers, (voter,) = start_fleet(5, 1)
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    simulation.wipe_peer(voter)
+    simulation.network.lost_types = {StoreFragments}  # the carry-over is late
+    abort_attempt(simulation, 0)
+    start_peers(simulation, [voter])
+    poll_vote(simulation, voter, SECOND)
+    simulation.scheduler.advance_time(2)
+    simulation.network.lost_types = set()
+
+    assert run_round(simulation, servers).counted[voter] == get_id(FIRST)
+
+
+def test_counting_holder_that_reaches_only_the_proposer_causes_no_abort():
+    simulation = start_network(16, TIMING, holders_per_cell=6, straggler_timeout_seconds=5.0)
+    proposer = get_status(simulation, 0).proposer
+    cell = next(cell for cell in simulation.chain.epoch.layout.cells if proposer not in cell.voters)
+    others = [peer for peer in range(16) if peer != cell.holders[0]]
+    admit_votes(simulation, others[:10])
+    cut_links(simulation, cell.holders[:1], set(others) - {proposer})
+
+    simulation.wait_for_round(1, 60)
+    assert list_abort_reasons(simulation) == []
+
+
+@pytest.mark.parametrize("is_source_stopped", [False, True])
+def test_reported_loss_causes_an_abort_only_if_the_poll_misses_its_sources(is_source_stopped):
+    simulation, servers, phones = start_fleet(7, 7)
+    admit_votes(simulation, phones[:1])
+    status = get_status(simulation, 0)
+    reporter, source = [p for p in servers if p not in (status.proposer, status.cell_leader)][:2]
+    simulation.stop_peers([source] if is_source_stopped else [])
+    report = InputLost(status.height, 1, 0, phones[0], PeerSet.from_indices([source]))
+    for _ in range(15):
+        deliver_message(simulation, reporter, status.proposer, report)
+        simulation.scheduler.advance_time(TIMING.retry_delay_seconds)
+
+    assert len(list_abort_reasons(simulation)) == is_source_stopped
+
+
+def test_delegate_that_hears_three_of_five_holders_aborts_no_attempt(monkeypatch):
+    for module in ("services.tallying.vote_store", "services.dispersal.disperser"):
+        monkeypatch.setattr(f"tallynet.protocol.{module}.is_replicated", lambda *_: False)
+    simulation, servers, (voter, *phones) = start_fleet(5, 5, straggler_timeout_seconds=5.0)
+    cut = cut_links(simulation, [3, 4], [0, 1, 2, voter])  # 3 is the delegate of `voter`
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    simulation.scheduler.advance_time(20)
+    simulation.network.remove_cut(cut)
+    cut_links(simulation, [3], [1, 2])
+    message_counts = count_sent_messages(simulation)
+    submit_votes(simulation, servers[:1])
+    simulation.scheduler.advance_time(30)
+    submit_votes(simulation, [*servers, *phones[:2]])
+
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+    assert message_counts[CellClosed] and list_abort_reasons(simulation) == []

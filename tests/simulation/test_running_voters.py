@@ -1,0 +1,96 @@
+"""A running voter keeps its straggler timeout, whatever happens to its connection to the leader."""
+
+import pytest
+
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    admit_votes,
+    get_status,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+)
+
+KINDS = {
+    "server": {},
+    "outbound_only": {"accepts_inbound": False},
+    "intermittent": {"is_intermittent": True},
+}
+LATE_SECONDS = 24  # after the quorum; the straggler timeout is 30 s
+
+
+def start_with_late_voter(kind="outbound_only", server_count=8):
+    """Return a simulation and its last peer."""
+    members = [*map(build_member, range(server_count)), build_member(server_count, **KINDS[kind])]
+    return start_network(members, FIXED_RATES), server_count
+
+
+def assert_late_vote_counts(simulation, voter, seconds):
+    last_final_round = simulation.last_final_round
+    simulation.scheduler.advance_time(seconds)
+    assert simulation.last_final_round == last_final_round
+    assert voter in run_round(simulation, [voter]).counted
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_reset_long_after_the_first_vote_excludes_no_voter(kind):
+    simulation, voter = start_with_late_voter(kind)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(5)
+    simulation.network.fail_connection(get_status(simulation, voter).cell_leader, voter)
+
+    assert_late_vote_counts(simulation, voter, LATE_SECONDS - 5)
+
+
+@pytest.mark.parametrize("kind", ["outbound_only", "intermittent"])
+def test_reset_that_only_the_leader_sees_excludes_no_voter(kind):
+    simulation, voter = start_with_late_voter(kind)
+    admit_votes(simulation, range(voter))
+    simulation.scheduler.advance_time(3)
+    cut = simulation.cut_off_peers([voter])
+    simulation.network.fail_connection(get_status(simulation, voter).cell_leader, voter)
+    simulation.scheduler.advance_time(0.1)
+    simulation.network.remove_cut(cut)
+
+    assert_late_vote_counts(simulation, voter, LATE_SECONDS - 3)
+
+
+def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter():
+    simulation, voter = start_with_late_voter()
+    leader = get_status(simulation, voter).cell_leader
+    simulation.network.transports[leader].is_silent = True
+    simulation.stop_peers([leader])
+    start_peers(simulation, [leader])
+    admit_votes(simulation, range(voter))
+
+    assert_late_vote_counts(simulation, voter, LATE_SECONDS)
+
+
+def test_fourth_leader_waits_for_an_idle_voter_after_three_power_losses_and_a_reboot():
+    simulation, voter = start_with_late_voter(server_count=12)
+    simulation.scheduler.advance_time(20)  # the voter has no ping outstanding
+    epoch = simulation.chain.epoch
+    leaders = epoch.layout.cells[0].list_connected_leaders(epoch.height)
+    cut = simulation.cut_off_peers(leaders)
+    simulation.stop_peers(leaders)
+    simulation.network.remove_cut(cut)  # their hosts now refuse connections
+    admit_votes(simulation, set(range(voter)) - set(leaders))
+
+    assert_late_vote_counts(simulation, voter, LATE_SECONDS)
+
+
+def test_voter_whose_tally_read_has_evicted_its_link_is_waited_for():
+    simulation, voter = start_with_late_voter(server_count=90)
+    transport = simulation.network.transports[voter]
+    run_round(simulation, range(voter + 1))
+    simulation.scheduler.advance_time(3)
+    read_tally(simulation, voter, 1)
+    for peer in range(voter):  # a read of a large tally opens as many connections
+        transport.connect_peer(peer)
+    simulation.scheduler.advance_time(3)
+    assert get_status(simulation, voter).cell_leader not in transport._sockets
+    admit_votes(simulation, range(voter))
+
+    assert_late_vote_counts(simulation, voter, LATE_SECONDS)
