@@ -191,3 +191,28 @@ def test_second_spelling_of_a_cohort_is_refused(create_stopped_cluster):
 def test_capacity_that_would_cost_every_peer_its_memory_is_refused(create_stopped_cluster):
     output = sign_order("add", create_stopped_cluster(1), "a", "--capacity", 10**6, exit_code=2)
     assert "is not in the range" in output
+
+
+def test_revoking_the_index_of_a_refused_device_removes_no_other(
+    create_running_cluster, free_ports
+):
+    cluster = create_running_cluster(3)
+    peer_directory = cluster.get_peer_directory(cluster.peers[0])
+    shutil.copytree(cluster.directory, "backup", ignore=shutil.ignore_patterns("peers", "logs"))
+    for name, signer, port in (("a", cluster.directory, 0), ("b", "backup", 1)):
+        assert "peer 3:" in sign_device(signer, name, api_port=free_ports[port])
+        run_command("membership", "install", name, "certificates.json")
+    run_command("cluster", "start", "b")
+    assert "Do not revoke" in run_command("cluster", "start", "a", exit_code=1)
+    client = cluster.peers[0].create_client()
+    run_command("cluster", "stop", cluster.directory)  # the refusal is on a disk
+    run_command("cluster", "start", cluster.directory)
+
+    revoke = ("membership", "revoke", "backup", 3, "--output", "removals.json")
+    submit = ("membership", "submit", peer_directory, "removals.json")
+    run_command(*revoke)
+    assert "index 3 was issued twice" in run_command(*submit, exit_code=1)
+    assert client.get_status().registered_count == 4
+    run_command(*revoke, "--force")
+    run_command(*submit)
+    wait_until(lambda: client.get_status().registered_count == 3)

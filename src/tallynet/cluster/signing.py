@@ -13,6 +13,7 @@ from tallynet.cluster.signer import open_signer, sign_as_operator
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.permission import TallyPermission
+from tallynet.protocol.services.membership.removal_policy import describe_duplicate_index
 from tallynet.runtime.documents import read_document
 
 
@@ -80,7 +81,7 @@ def sign_removals(
 ) -> list[Removal]:
     """Return the orders that remove the peers `indices` and revoke their keys.
 
-    An index that is known to have been issued twice needs `force`, and names the registered key.
+    An index that the ledger or any peer knows to have been issued twice needs `force`.
     """
     with open_signer(directory, client) as signer:
         ledger = signer.ledger
@@ -89,14 +90,16 @@ def sign_removals(
             if not 0 <= index < ledger.next_index:
                 raise OperatorError(f"peer index is {index}; expected 0 to {ledger.next_index - 1}")
             if index in ambiguous_indices:
-                raise OperatorError(
-                    f"index {index} was issued twice. One of the two devices cannot join, and "
-                    "needs no removal; to remove the one that is registered, add --force"
-                )
+                raise OperatorError(describe_duplicate_index(index))
         ledger.removed_indices.update(indices)
     keys = {member.index: member.public_key for member in ledger.joins}
     removals = (
-        Removal(index, public_key=keys.get(index, b""), is_loss_confirmed=is_loss_confirmed)
+        Removal(
+            index,
+            public_key=keys.get(index, b""),
+            is_loss_confirmed=is_loss_confirmed,
+            is_forced=force,
+        )
         for index in sorted(set(indices))
     )
     return [signer.sign_change(removal) for removal in removals]

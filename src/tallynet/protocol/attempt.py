@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
@@ -292,8 +293,10 @@ class Attempt:
         own = PeerSet.from_indices([self._index])
         lacking_labels = NO_PEERS if self._labels.find_missing_round() is None else own
         is_fetching_labels = lacking_labels and self._repair.find_missing_round() is not None
+        duplicates = read_duplicate_indices(self._disk) & self.epoch.registry.indices
         if not self.epoch.layout.leaving:  # only the removal of a phone can depend on this peer
-            return HandoverEvidence(lacking_labels, own if is_fetching_labels else NO_PEERS)
+            taking_over = own if is_fetching_labels else NO_PEERS
+            return HandoverEvidence(lacking_labels, taking_over, duplicate_indices=duplicates)
         label_rounds, tally_rounds = self._repair.blocked_rounds
         is_carrying, has_blocked_votes = self.cell_leader.get_carry_state()
         return HandoverEvidence(
@@ -303,6 +306,7 @@ class Attempt:
             merge_ranges((number, number) for number in label_rounds),
             merge_ranges((number, number) for number in tally_rounds),
             has_blocked_votes,
+            duplicates,
         )
 
     def _probe_successors(self) -> None:

@@ -88,6 +88,8 @@ class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     public_key: bytes = b""
     # The operator states that the peer is gone for good, and accepts the loss of its data.
     is_loss_confirmed: bool = False
+    # The operator means the registered device, even if the index was issued twice.
+    is_forced: bool = False
 
 
 class Genesis(HashedRecord, frozen=True):

@@ -26,6 +26,7 @@ class Table(enum.IntEnum):
     VOTE_IDS = 8  # by height: the closed sets of a final round that is no longer retained
     QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
     CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
+    DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
 
 
 class Key(NamedTuple):

@@ -14,6 +14,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
+from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.vote_erasure import erase_removed_voters
@@ -202,6 +203,11 @@ class Peer:
         """`peer` is reachable, but messages to it may have been lost."""
         self.handle_connection_failure(peer, now)
         self.handle_activity(peer, now)
+
+    def handle_duplicate_index(self, peer: int, now: float) -> None:
+        """A key that is not the registered one has a valid certificate for the index `peer`."""
+        self._clock.advance_time(now)
+        record_duplicate_index(self._disk, peer)
 
     def handle_write_done(self, now: float) -> None:
         self._clock.advance_time(now)

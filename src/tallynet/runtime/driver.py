@@ -68,6 +68,7 @@ class Driver(PeerDriver):
             self.peer.read_removal,
             lambda: self.peer.keyring,
             directory.config.key_orders,
+            lambda index: self._report_event(partial(self.peer.handle_duplicate_index, index)),
         )
         self.transport = Transport(
             authenticator,

@@ -87,11 +87,13 @@ class Authenticator:
         read_removal: Callable[[int], Removal],
         get_keyring: Callable[[], Keyring],
         key_orders: KeyOrders = (),
+        report_duplicate_index: Callable[[int], None] = lambda peer: None,
     ) -> None:
         """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
         self.member = member
         self.get_membership = get_membership
         self._read_removal = read_removal
+        self._report_duplicate_index = report_duplicate_index
         self._key_pair = KeyPair25519.from_private_bytes(private_key)  # costs a multiplication
         self._get_keyring = get_keyring
         self._first_keyring = Keyring.from_genesis(genesis)
@@ -146,7 +148,7 @@ class Authenticator:
             return f"both sides are peer {peer}"
         if peer in membership.removed:
             return self._read_removal(peer)
-        return "" if member is None or is_registered_key else EXCLUSION_REASONS["duplicate_index"]
+        return EXCLUSION_REASONS["duplicate_index"] if self.check_revoked(peer, public_key) else ""
 
     def build_refusal(self, refusal: str | Removal) -> Response:
         orders = self._get_keyring().orders if isinstance(refusal, Removal) else ()
@@ -158,6 +160,13 @@ class Authenticator:
         member = membership.members.get(peer)
         has_other_key = member is not None and member.public_key != public_key
         return has_other_key or peer in membership.removed
+
+    def check_revoked(self, peer: int, public_key: bytes) -> bool:
+        """Like `is_revoked`, for a remote key with a valid certificate. Report a duplicate."""
+        is_revoked = self.is_revoked(peer, public_key)
+        if is_revoked and peer in self.get_membership().members:
+            self._report_duplicate_index(peer)
+        return is_revoked
 
     def read_response(self, noise: NoiseConnection, message: bytes) -> Response:
         """Raise `WireError` for a refusal. Without the operator's signature, it removes no peer."""

@@ -202,7 +202,7 @@ class Transport:
         for link in list(self._links.values()):
             connections = (*link.established, *link.answered, *link.deferred, link.dial)
             keys = {connection.remote_public_key for connection in connections if connection}
-            if any(self.authenticator.is_revoked(link.peer, key) for key in keys):
+            if any(self.authenticator.check_revoked(link.peer, key) for key in keys):
                 self._delete_link(link)
 
     def handle_accept(self, connection: Connection) -> None:

@@ -45,6 +45,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     blocked_labels: RoundRanges = ()
     blocked_tallies: RoundRanges = ()
     has_blocked_votes: bool = False  # of the open round
+    duplicate_indices: PeerSet = NO_PEERS  # a responder has refused a second key for each
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -56,6 +57,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             merge_ranges(self.blocked_labels + other.blocked_labels),
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
             self.has_blocked_votes or other.has_blocked_votes,
+            self.duplicate_indices | other.duplicate_indices,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

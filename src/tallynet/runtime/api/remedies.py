@@ -14,7 +14,8 @@ REMEDIES: Mapping[Cause, str] = {
     "removed": "Stop this peer. To return, its device makes a new membership request.",
     "diverged": "To follow their chain, stop this peer and move its state directory away.",
     "duplicate_key": "Stop the other copy, and restart this one. Each device needs its own key.",
-    "duplicate_index": "Stop this peer, and make a new membership request.",
+    "duplicate_index": "Stop this peer, and make a new membership request. Do not revoke its "
+    "index, which belongs to the other device.",
     "not_registered": "Keep it running. A quorum must be online, and accept its signing key.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
     "no_quorum": "Start or reconnect the missing peers. If their data is gone for good, see "

@@ -30,7 +30,7 @@ from tallynet.protocol.records.decision import (
     decode_proposal,
     encode_proposal,
 )
-from tallynet.protocol.records.handover import NO_EVIDENCE
+from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
@@ -247,7 +247,9 @@ class Proposer:
         leader.check_quorums(message.unreachable)
         if leader.is_prepared:
             self._leader, self._poll, self._is_blocked = leader, None, False
-            self._evidence = message.evidence
+            # A duplicate stays one, also while its reporter has not answered the newest poll.
+            duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
+            self._evidence = message.evidence | duplicates
         if leader.commit_length and self._can_announce(leader.entries[0], message):
             self._announce_decision(leader.entries[0])
         elif leader.commit_length and self._accept_number != CHOSEN_POLL_NUMBER:

@@ -46,11 +46,20 @@ def collect_indices(changes: Iterable[Removal | Member]) -> PeerSet:
     return PeerSet.from_indices(change.index for change in changes)
 
 
+def describe_duplicate_index(index: int) -> str:
+    return (
+        f"index {index} was issued twice. One of the two devices cannot join, and needs no "
+        "removal; to remove the one that is registered, add --force to `membership revoke`"
+    )
+
+
 def merge_removals(removals: Iterable[Removal]) -> dict[int, Removal]:
-    """Return one for each peer: the first with a confirmed loss, or else the first."""
+    """Return one for each peer: the first of those that confirm the most."""
     merged: dict[int, Removal] = {}
     for removal in removals:
-        if removal.is_loss_confirmed > merged.setdefault(removal.index, removal).is_loss_confirmed:
+        known = merged.setdefault(removal.index, removal)
+        flags = (removal.is_loss_confirmed, removal.is_forced)
+        if flags > (known.is_loss_confirmed, known.is_forced):
             merged[removal.index] = removal
     return merged
 
@@ -83,7 +92,10 @@ class RemovalPolicy:
         for batch in batches:
             if not (peers := (batch & registered_requests) - pending):
                 continue
-            if refusal := self._find_refusal(pending | peers, confirmed, joined, fleet):
+            duplicates = peers & fleet.evidence.duplicate_indices
+            if unforced := [index for index in duplicates if not removals[index].is_forced]:
+                refusals[batch] = describe_duplicate_index(unforced[0])
+            elif refusal := self._find_refusal(pending | peers, confirmed, joined, fleet):
                 refusals[batch] = refusal
             else:
                 pending |= peers
