@@ -1,5 +1,6 @@
 """Backups, moves and dead peers, with real processes and the procedures of docs/operations.md."""
 
+import itertools
 import shutil
 import time
 
@@ -9,9 +10,10 @@ import pytest
 from tallynet.client import ClientError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
+from tallynet.protocol.interface import Key, Table
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import read_genesis
-from tallynet.runtime.witness import get_boot_record_path
+from tallynet.runtime.witness import BOOT_DIRECTORY, HOST_DIRECTORY, get_record_path
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
@@ -20,7 +22,9 @@ from tests.cluster.support import (
     run_command,
     wait_until,
 )
+from tests.runtime.test_storage_faults import damage_row
 
+REBOOT, NEW_HOST = [BOOT_DIRECTORY], [BOOT_DIRECTORY, HOST_DIRECTORY]  # the records that are lost
 STALL_SECONDS = 4  # a network of these sizes is ready in about 2 s
 
 
@@ -41,10 +45,11 @@ class Network:
     def stop_peers(self, indices):
         run_command("cluster", "stop", self.directory, *format_options(indices))
 
-    def reboot_hosts(self):
+    def delete_records(self, directories):
         digest = read_genesis(self.directory).compute_digest()
-        for index in self.clients:
-            get_boot_record_path(self.get_path(index), Owner(digest, index)).unlink(missing_ok=True)
+        for directory, index in itertools.product(directories, self.clients):
+            path = get_record_path(directory, self.get_path(index), Owner(digest, index))
+            path.unlink(missing_ok=True)
 
     def run_round(self, indices, round_number, label):
         for index in indices:
@@ -96,11 +101,16 @@ def back_up_peers(network, indices, backup_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "is_in_place", "is_rebooted"),
-    [("state", False, True), ("state", True, True), (".", False, False), (".", True, False)],
+    ("name", "is_in_place", "lost_records"),
+    [
+        ("state", False, NEW_HOST),
+        ("state", True, NEW_HOST),
+        (".", False, REBOOT),
+        (".", True, [HOST_DIRECTORY]),
+    ],
 )
 def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_it(
-    create_network, tmp_path, name, is_in_place, is_rebooted
+    create_network, tmp_path, name, is_in_place, lost_records
 ):
     network, peers = create_network(3), range(3)
     back_up_peers(network, peers, tmp_path)
@@ -108,8 +118,7 @@ def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_
     network.stop_peers(peers)
     for index in peers:
         restore_path(tmp_path / str(index) / name, network.get_path(index) / name, is_in_place)
-    if is_rebooted:
-        network.reboot_hosts()
+    network.delete_records(lost_records)
     network.start_peers(peers, is_ready=False)
     network.check_stall(peers)
     status = network.clients[0].get_status()
@@ -135,7 +144,7 @@ def test_restored_directories_wait_for_the_peer_that_remembers(
     network.stop_peers(range(3))
     for index in (0, 1):
         restore_path(tmp_path / str(index), network.get_path(index), is_in_place)
-    network.reboot_hosts()
+    network.delete_records(NEW_HOST)
     network.start_peers([0, 1, 3, 4], is_ready=False)
     network.check_stall([0, 1, 3, 4])
     assert "moved or restored" in network.clients[0].get_status().progress.reason
@@ -155,7 +164,7 @@ def test_later_backup_is_detected_after_an_earlier_one_was_recovered(create_netw
     for name in ("early", "late"):
         network.stop_peers([0])
         restore_path(tmp_path / name / "0/state", network.get_path(0) / "state", is_in_place=False)
-        network.reboot_hosts()
+        network.delete_records(NEW_HOST)
         network.start_peers([0], is_ready=False)
         assert "restored from a backup" in network.clients[0].get_status().progress.reason
         network.recover(0, f"--after-round={network.clients[0].get_status().last_final_round}")
@@ -172,6 +181,17 @@ def test_exported_network_continues_and_then_tolerates_a_failure(create_network,
         moved.run_round(range(4), 2, 2)
     finally:
         stop_cluster(moved.cluster)
+
+
+def test_directories_move_in_turn_while_a_server_is_dead(create_network, tmp_path):
+    network = create_network(5)
+    network.stop_peers([4])
+    for index in range(4):
+        network.stop_peers([index])
+        moved_path = network.get_path(index).rename(tmp_path / str(index))
+        shutil.copytree(moved_path, network.get_path(index))
+        network.start_peers([index])
+    network.run_round(range(4), 2, 2)
 
 
 @pytest.mark.parametrize(("peer_count", "lost_count"), [(3, 1), (5, 2)])
@@ -197,7 +217,7 @@ def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_ne
     network.stop_peers([3])
     assert "has a quorum" in network.recover(0, "--after-round=1", "--lost=3", exit_code=1)
     network.stop_peers([0])
-    network.reboot_hosts()
+    network.delete_records(REBOOT)
     network.start_peers([0], is_ready=False)
     with pytest.raises(ClientError):
         network.clients[1].submit_vote(2, np.full(PROBE_COUNT, 2), timeout=0)
@@ -228,6 +248,22 @@ def test_network_that_has_lost_most_disks_continues_from_the_last_one(create_net
     network.recover(0, "--after-round=1")
     network.run_round(range(3), 2, 2)
     assert network.read_label(1, 1) == 1
+
+
+def test_recovery_at_a_lost_decision_discards_the_rows_behind_it(create_network):
+    network = create_network(1)
+    for number in range(2, 6):
+        network.run_round([0], number, 2)
+    network.stop_peers([0])
+    damage_row(network.get_path(0) / "state", Key(Table.DECISION, 3))
+    network.start_peers([0], is_ready=False)
+    network.recover(0, "--after-round=1")
+    assert network.read_label(0, 2) == 2  # its saved vote is submitted again
+    for number in range(3, 8):
+        network.run_round([0], number, 3)
+        assert network.clients[0].get_tally(number).counts.sum() == PROBE_COUNT
+        network.stop_peers([0])
+        network.start_peers([0])
 
 
 def test_recovery_follows_a_rotation_that_the_chain_lacks(create_network, tmp_path):

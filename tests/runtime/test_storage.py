@@ -47,7 +47,11 @@ async def test_storage_matches_a_dictionary_across_restarts(tmp_path):
                     for key in generator.sample(keys, 9)
                 }
                 truncations = {generator.choice(tables): generator.randrange(4)}
-                await write_batch(storage, WriteBatch(rows, truncations))
+                discards = {generator.choice(tables): generator.randrange(9)}
+                await write_batch(storage, WriteBatch(rows, truncations, discards))
+                expected = {
+                    k: v for k, v in expected.items() if k.number < discards.get(k.table, 9)
+                }
                 expected = {
                     key: value
                     for key, value in (expected | rows).items()

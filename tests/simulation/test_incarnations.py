@@ -48,6 +48,18 @@ def test_60_percent_continue_after_all_of_them_restart(peer_count, running_count
         run_round(simulation, range(running_count))
 
 
+def test_next_proposer_names_a_process_that_only_its_predecessor_has_heard():
+    simulation = start_network(7)
+    epoch = simulation.chain.epoch
+    proposer = next(epoch.layout.iterate_proposers(epoch.height))
+    simulation.stop_peers([proposer])
+    start_peers(simulation, [proposer])
+    simulation.scheduler.advance_time(1)
+    simulation.cut_off_peers([proposer])
+    decision = run_round(simulation, set(range(7)) - {proposer}).decision
+    assert dict(decision.incarnations)[proposer] != epoch.incarnations[proposer]
+
+
 def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
     simulation = start_with_boot_records(3)
     node = simulation.nodes[0]

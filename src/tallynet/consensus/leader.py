@@ -13,7 +13,8 @@ class Leader:
         self.prepare = Prepare(ballot, known_log.version)
         self.is_prepared = False
         self.promised = Responders()
-        self.incarnations: dict[int, int] = {}  # by acceptor
+        self.incarnations: dict[int, int] = {}  # by acceptor, as it reports its own
+        self.confirmed: dict[int, int] = {}  # the same, as others report it
         self.entries: tuple[bytes, ...] = ()
         self.commit_length = 0
         self.higher_ballot: Ballot | None = None  # set once this ballot is preempted
@@ -30,6 +31,7 @@ class Leader:
             self._newest_log = reply.newer_log
         self.promised |= reply.responders
         self.incarnations.update(reply.incarnations)
+        self.confirmed.update(reply.confirmed)
         for length in self._accepted:
             if length <= reply.length:
                 self._accepted[length] |= reply.responders

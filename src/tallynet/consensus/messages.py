@@ -37,6 +37,8 @@ class Prepare(Struct, frozen=True, array_like=True, tag=0):
     ballot: Ballot
     # Of the log that the leader has. An acceptor sends its own only if that is newer.
     known_version: tuple[Ballot, Natural]
+    # Of the processes that this poll confirms. The acceptors pass them on to any later proposer.
+    confirmed: Incarnations = ()
 
 
 class Accept(Struct, frozen=True, array_like=True, tag=1):
@@ -59,6 +61,7 @@ class Reply(Struct, frozen=True, array_like=True):
     newer_log: Log | None = None
     higher_ballot: Ballot | None = None  # promised by an acceptor that refused the request
     incarnations: Incarnations = ()  # of those responders to a Prepare that a decision may name
+    confirmed: Incarnations = ()  # those of the Prepares that the responders have seen
 
     def merge(self, other: "Reply") -> "Reply":
         """Combine two replies to one request. The operation is idempotent and commutative."""
@@ -71,4 +74,5 @@ class Reply(Struct, frozen=True, array_like=True):
             max(logs, key=lambda log: log.version, default=None),
             max(filter(None, (self.higher_ballot, other.higher_ballot)), default=None),
             tuple(sorted({*self.incarnations, *other.incarnations})),
+            tuple(sorted({*self.confirmed, *other.confirmed})),
         )

@@ -53,6 +53,8 @@ class WriteBatch(Struct):
     rows: dict[Key, bytes]
     # Applied after `rows`: delete each row of the table whose `Key.number` is below the value.
     truncations: dict[Table, int]
+    # Applied before `rows`: delete each row of the table whose `Key.number` is at least the value.
+    discards: dict[Table, int] = {}
 
 
 class Effects(Struct):

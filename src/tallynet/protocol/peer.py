@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
+from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows, discard_mixed_rows
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
@@ -106,6 +107,7 @@ class Peer:
         self._detector = detector = FailureDetector(environment, get_height)
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
+        discard_mixed_rows(disk, history)
         self._conflicts = ChainConflicts(environment, detector, random, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
@@ -402,6 +404,7 @@ class Peer:
         self._height_states.unload_height(self._history.height)
         first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
+        discard_abandoned_rows(self._disk, history, decisions, self._identity)
         for round_number in range(first_retained_round, history.first_retained_round):
             archive_closed_sets(self._disk, history.get_last_height(round_number))
         erase_removed_voters(self._disk, history)

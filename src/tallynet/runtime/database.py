@@ -203,6 +203,10 @@ def write_rows(cursor: sqlite3.Cursor, rows: Iterable[tuple[RowKey, bytes]]) -> 
 def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> None:
     """Apply `batch` and store `header` in one transaction."""
     with cursor.connection:
+        for table, start in batch.discards.items():
+            cursor.execute(
+                "DELETE FROM entries WHERE kind = ? AND number >= ?", (int(table), start)
+            )
         write_rows(cursor, [(HEADER_KEY, msgspec.msgpack.encode(header)), *batch.rows.items()])
         for table, limit in batch.truncations.items():
             cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))

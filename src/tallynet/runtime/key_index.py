@@ -3,6 +3,7 @@
 from array import array
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
+from collections.abc import Callable
 
 
 class IntervalSet:
@@ -34,6 +35,14 @@ class IntervalSet:
         split_bound = array("q", [limit] if limit in self else [])
         removed_bounds = self._bounds[:index] + split_bound
         self._bounds[:index] = split_bound
+        return sum(removed_bounds[1::2]) - sum(removed_bounds[::2])
+
+    def remove_from(self, start: int) -> int:
+        """Remove the numbers from `start` on, and return their count."""
+        index = bisect_left(self._bounds, start)
+        split_bound = array("q", [start] if index % 2 else [])
+        removed_bounds = split_bound + self._bounds[index:]
+        self._bounds[index:] = split_bound
         return sum(removed_bounds[1::2]) - sum(removed_bounds[::2])
 
 
@@ -72,6 +81,14 @@ class KeyIndex:
     def truncate_table(self, table: int, limit: int) -> None:
         """Remove the keys of `table` whose number is below `limit`."""
         self.key_count -= self._unnamed[table].remove_below(limit)
+        self._remove_names(table, lambda number: number < limit)
+
+    def discard_keys(self, table: int, start: int) -> None:
+        """Remove the keys of `table` whose number is at least `start`."""
+        self.key_count -= self._unnamed[table].remove_from(start)
+        self._remove_names(table, lambda number: number >= start)
+
+    def _remove_names(self, table: int, is_removed: Callable[[int], bool]) -> None:
         hashes_by_number = self._name_hashes[table]
-        for number in [number for number in hashes_by_number if number < limit]:
+        for number in list(filter(is_removed, hashes_by_number)):
             self.key_count -= len(hashes_by_number.pop(number))

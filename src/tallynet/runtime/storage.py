@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
@@ -90,10 +91,10 @@ class Storage:
         """Wait for a running commit, then close the database."""
         self._resources.close()
 
-    def attach_witness(self, has_boot_record: bool) -> None:
+    def attach_witness(self, member: Member) -> None:
         """Determine `origin`, and record each later commit outside `state/` too."""
         with translate_errors(self._path):
-            witness = self._witness = Witness(self._path.parent, self._owner, has_boot_record)
+            witness = self._witness = Witness(self._path.parent, self._owner, member)
             self._witness_resources.callback(witness.close)
             self.origin = witness.classify_database(self._first_header, self._decided_height)
             self._witnessed_count = witness.read_commit_count()
@@ -119,6 +120,8 @@ class Storage:
 
         At most one write is outstanding. After `StorageUnavailableError`, retry the same batch.
         """
+        for table, start in batch.discards.items():
+            self._index.discard_keys(table, start)
         for table, limit in batch.truncations.items():
             key_count = self._index.key_count
             self._index.truncate_table(table, limit)
@@ -133,7 +136,8 @@ class Storage:
         row_count = self._index.key_count + len(new_keys)
         heights = (key.number for key in batch.rows if key.table is Table.DECISION)
         commit_count = max(self.commit_count, self._witnessed_count) + 1
-        record = CommitRecord(commit_count, max([self._decided_height, *heights]))
+        decided_height = max([self._index.find_last_number(Table.DECISION), *heights])
+        record = CommitRecord(commit_count, decided_height)
         header = Header(
             DATABASE_FORMAT_VERSION,
             self._owner,
@@ -158,7 +162,7 @@ class Storage:
 
         def finish_write(error: Exception | None) -> None:
             if error is None:
-                self.commit_count, self._decided_height = record
+                self.commit_count = commit_count
                 for key in new_keys:
                     self._index.add_key(*key)
             on_done(error)

@@ -1,12 +1,14 @@
 """Evidence, outside the database, of whether `state/` is the newest that its peer has written.
 
 - `commits`, in the peer directory, has the count of commits. It reveals a restored `state/`.
-- A *boot record* in memory has the same count. It reveals a restored peer directory or volume
-  until the host restarts, and is the only proof that the disk is current.
+- An acceptor's *boot record*, in memory, has the same count. It is the only proof that the disk is
+  current, since no rollback of a volume changes it.
+- A server's *host record* has that count too. Both reveal a peer directory or a volume that is
+  restored to the same path on the same host, this one also after a reboot.
 - The header row has a *stamp* of file metadata that no copy keeps. It reveals a copied directory,
   but not whether that was moved or restored.
 
-Both counts are written after their commit and before the peer acts on it. They are not synced.
+The counts are written after their commit and before the peer acts on it. They are not synced.
 """
 
 import contextlib
@@ -16,6 +18,7 @@ import os
 from pathlib import Path
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.protocol.genesis import Member
 from tallynet.runtime.commit_counter import CommitRecord, read_commit_record, write_commit_record
 from tallynet.runtime.database import DATABASE_FORMAT_VERSION, Header, Owner
 from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
@@ -25,32 +28,38 @@ STAMP_NAME = (
     "stamp"  # in `state/`. It is empty and never written, so only a copy changes its ctime.
 )
 BOOT_DIRECTORY = Path("/dev/shm")
+HOST_DIRECTORY = Path("/var/tmp")
 
 
-def get_boot_record_path(peer_path: Path, owner: Owner) -> Path:
+def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
     """A copy of the directory under another path has another record."""
     name = hashlib.sha256(repr((tuple(owner), os.fsencode(peer_path.resolve()))).encode())
-    return BOOT_DIRECTORY / f"tallynet-{name.hexdigest()[:32]}"
+    return directory / f"tallynet-{name.hexdigest()[:32]}"
 
 
 def create_boot_record(peer_path: Path, owner: Owner) -> None:
     """Vouch for the disk of a peer that has never run."""
-    if (descriptor := _open_boot_record(peer_path, owner)) is not None:
+    if (descriptor := _open_record(BOOT_DIRECTORY, peer_path, owner)) is not None:
         with contextlib.suppress(OSError):
             write_commit_record(descriptor, CommitRecord())
         os.close(descriptor)
 
 
 class Witness:
-    def __init__(self, state_path: Path, owner: Owner, has_boot_record: bool) -> None:
+    def __init__(self, state_path: Path, owner: Owner, member: Member) -> None:
         peer_path, stamp_path = state_path.parent, state_path / STAMP_NAME
         with contextlib.suppress(FileExistsError):
             write_new_file(stamp_path, b"")
             sync_directory(state_path)
         with contextlib.ExitStack() as resources:
             self._durable = _open_witness_file(peer_path)
-            self._volatile = _open_boot_record(peer_path, owner) if has_boot_record else None
-            for descriptor in (self._durable, self._volatile):
+            self._volatile = host = None
+            if not member.is_intermittent:
+                self._volatile = _open_record(BOOT_DIRECTORY, peer_path, owner)
+            if member.is_dialable:
+                host = _open_record(HOST_DIRECTORY, peer_path, owner)
+            self._external = [item for item in (self._volatile, host) if item is not None]
+            for descriptor in (self._durable, *self._external):
                 if descriptor is not None:
                     resources.callback(os.close, descriptor)
             # A tool that skips unchanged files, as rsync does, still replaces the witness file.
@@ -63,17 +72,18 @@ class Witness:
         self._resources.close()
 
     def read_commit_count(self) -> int:
-        return max(_read_record(item).commit_count for item in (self._durable, self._volatile))
+        return max(_read_record(item).commit_count for item in (self._durable, *self._external))
 
     def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
         durable, volatile = _read_record(self._durable), _read_record(self._volatile)
         if header.format_version < DATABASE_FORMAT_VERSION:
-            # An earlier release updates neither count. If it has continued from a backup, the
+            # An earlier release updates no count. If it has continued from a backup, the
             # commits that the backup lacks no longer matter once their height is decided.
             if durable.commit_count and decided_height <= durable.decided_height:
                 return DiskOrigin.RESTORED
             # A whole directory of an earlier release may have been unpacked for another trial.
-            is_repeated = volatile.commit_count and decided_height <= volatile.decided_height
+            external = max(map(_read_record, self._external), default=CommitRecord())
+            is_repeated = external.commit_count and decided_height <= external.decided_height
             return DiskOrigin.COPIED if is_repeated else DiskOrigin.UNVERIFIED
         if header.commit_count < self.read_commit_count():
             return DiskOrigin.RESTORED
@@ -87,11 +97,12 @@ class Witness:
     def write_record(self, record: CommitRecord) -> None:
         if self._durable is not None:
             write_commit_record(self._durable, record)
-        if self._volatile is not None:
+        for descriptor in self._external:
             try:
-                write_commit_record(self._volatile, record)
-            except OSError:  # the memory file system is full; an empty record proves nothing
-                os.ftruncate(self._volatile, 0)
+                write_commit_record(descriptor, record)
+            except OSError:  # its file system is full; an empty record proves nothing
+                with contextlib.suppress(OSError):
+                    os.ftruncate(descriptor, 0)
 
 
 def _read_record(descriptor: int | None) -> CommitRecord:
@@ -112,11 +123,11 @@ def _open_witness_file(peer_path: Path) -> int | None:
         raise
 
 
-def _open_boot_record(peer_path: Path, owner: Owner) -> int | None:
-    """Return None if the host has no such directory, or another user has taken the name."""
+def _open_record(directory: Path, peer_path: Path, owner: Owner) -> int | None:
+    """Return None if the peer cannot write to `directory`, or another user has taken the name."""
     flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
     try:
-        descriptor = os.open(get_boot_record_path(peer_path, owner), flags, PRIVATE_FILE_MODE)
+        descriptor = os.open(get_record_path(directory, peer_path, owner), flags, PRIVATE_FILE_MODE)
     except OSError:
         return None
     if os.fstat(descriptor).st_uid == os.geteuid():

@@ -26,6 +26,8 @@ class Storage:
         return self.tables[table].get(number, {})
 
     def apply_batch(self, batch: WriteBatch) -> None:
+        for table, start in batch.discards.items():
+            self.tables[table] = {n: rows for n, rows in self.tables[table].items() if n < start}
         for (table, number, name), value in batch.rows.items():
             self.tables[table][number] = {**self.read_rows(table, number), name: value}
         for table, first_kept_number in batch.truncations.items():

@@ -1,5 +1,6 @@
 """The peer's view of its disk: writes are visible at once, and durable after a group commit."""
 
+import math
 from collections.abc import Callable, Collection
 
 from tallynet.protocol.interface import Key, StorageReader, Table, WriteBatch
@@ -45,14 +46,16 @@ class Disk:
         return self._is_sync_requested and self._outstanding is None
 
     def read_row(self, key: Key) -> bytes | None:
-        for batch in (self._next, self._outstanding):
-            if batch is not None and key in batch.rows:
-                return batch.rows[key]
+        for batch in filter(None, (self._next, self._outstanding)):
+            if key in batch.rows or key.number >= batch.discards.get(key.table, math.inf):
+                return batch.rows.get(key)
         return self._reader.read_row(key)
 
     def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
         rows = dict(self._reader.read_rows(table, number))
         for batch in filter(None, (self._outstanding, self._next)):
+            if number >= batch.discards.get(table, math.inf):
+                rows = {}
             rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
         return rows
 
@@ -70,6 +73,11 @@ class Disk:
 
     def truncate_table(self, table: Table, first_kept_number: int) -> None:
         self._next.truncations[table] = first_kept_number
+
+    def discard_rows(self, table: Table, first_number: int) -> None:
+        """Delete the rows from `first_number` on, except those of the next batch."""
+        discards = self._next.discards
+        discards[table] = min(first_number, discards.get(table, first_number))
 
     def request_sync(self) -> None:
         self._is_sync_requested = bool(self._next.rows)

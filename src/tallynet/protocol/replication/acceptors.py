@@ -51,6 +51,7 @@ class DurableAcceptor:
         self._epoch = epoch
         self._freshness = freshness
         self._key = Key(Table.ACCEPTOR, epoch.height, log_name)
+        self._confirmed: dict[int, int] = {}  # incarnations, by acceptor
 
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
@@ -60,7 +61,9 @@ class DurableAcceptor:
         state, reply = apply_request(self.state, request, responder)
         if is_fleet_log and not isinstance(request, Accept):
             incarnations = self._freshness.list_incarnations(self._epoch)
-            reply = msgspec.structs.replace(reply, incarnations=incarnations)
+            self._confirmed.update(request.confirmed if self._epoch.names_incarnations else ())
+            confirmed = tuple(sorted(self._confirmed.items()))
+            reply = msgspec.structs.replace(reply, incarnations=incarnations, confirmed=confirmed)
         if state != self.state:
             self.state = state
             self._disk.write_row(self._key, encode_value(state))

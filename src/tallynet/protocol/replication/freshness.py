@@ -122,14 +122,14 @@ class Freshness:
     def handle_freshness_reply(self, reply: FreshnessReply) -> None:
         if reply.nonce == self._nonce:
             # An operator who replaces disks in turn waits for `ready` before the next one.
-            is_wiped = self.get_acceptor_status(reply.undecided_height) is AcceptorStatus.WIPED
-            is_held = is_wiped and self._is_acceptor and self._index not in reply.tolerated
-            self._apply_proof(reply.undecided_height, is_held)
-            is_copied = (
-                self._record.confirmed_height < reply.undecided_height == self._record.copied_height
-            )
+            height, record = reply.undecided_height, self._record
+            is_wiped = self.get_acceptor_status(height) is AcceptorStatus.WIPED
+            is_copied = record.confirmed_height < height <= record.copied_height
+            is_lost = is_wiped or (is_copied and not reply.confirms_copies)
+            is_held = is_lost and self._is_acceptor and self._index not in reply.tolerated
+            self._apply_proof(height, is_held)
             if is_copied and reply.confirms_copies:
-                self._write_record(confirmed_height=reply.undecided_height)
+                self._write_record(confirmed_height=height)
                 self._disk.request_sync()
 
     def handle_decisions(self, decisions: list[Decision]) -> None:

@@ -1,7 +1,6 @@
 """Answers `FreshnessRequest`s from the proposer's polls, and counts the wiped peers in them."""
 
-from collections.abc import Mapping
-
+from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.consensus.quorum import Responders
@@ -18,11 +17,12 @@ class FreshnessProver:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self.requests = FreshnessRequests(environment)
         self.confirmed = NO_PEERS  # at the bootstrap height: the peers that have a proof
-        self.wiped = NO_PEERS  # a peer that is wiped for a height stays so
+        self.wiped = NO_PEERS  # with the unconfirmed copies; a peer stays so for a height
         self.is_renewing = False
         self._epoch = epoch
-        self._incarnations = dict(epoch.incarnations)  # by acceptor: the newest that is known
+        self._incarnations: dict[int, int] = {}  # by acceptor: that of its last request
         self._tolerated = NO_PEERS  # the wiped peers, once a whole poll has found them few enough
+        self._copies = NO_PEERS  # they are not tolerated, and their requests wait for a whole poll
         self._polled_number = 0  # of the last request that arrived before the current poll
 
     @property
@@ -31,15 +31,25 @@ class FreshnessProver:
 
     @property
     def has_untolerated_peers(self) -> bool:
-        return self.wiped != self._tolerated
+        return self.wiped != self._tolerated or bool(self._copies)
 
-    def handle_poll_start(self) -> None:
+    def handle_poll_start(self) -> Incarnations:
+        """Return those of the processes that the poll confirms, if the decision names them."""
         self._polled_number = self.requests.last_number
+        incarnations = self.requests.collect_incarnations()
+        self._incarnations.update(incarnations)
+        return incarnations if self._epoch.names_incarnations else ()
 
-    def list_incarnations(self, polled: Mapping[int, int], is_recovery: bool) -> Incarnations:
+    def list_incarnations(self, leader: Leader, is_recovery: bool) -> Incarnations:
         """Return those for the decision. A poll skips a process that has only just started."""
+        polled = leader.incarnations
         if self._epoch.names_incarnations:
-            polled = {**self._incarnations, **polled}
+            polled = {
+                **self._epoch.incarnations,
+                **leader.confirmed,
+                **self._incarnations,
+                **polled,
+            }
         elif not is_recovery:
             return ()
         acceptors = self._epoch.registry.acceptors
@@ -47,14 +57,19 @@ class FreshnessProver:
 
     def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
         """`responders` have accepted nothing, which proves that the height is undecided."""
+        confirms_copies = self._epoch.layout.fleet_rule.confirms_copies(responders)
         self.wiped |= responders.wiped
+        if is_complete and not confirms_copies:
+            self.wiped |= responders.copied
         if is_complete and self.wiped:
             spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
             self.is_renewing = 100 * len(self.wiped) >= RENEWAL_WIPED_PERCENT * spare_count
             self._tolerated = NO_PEERS if self.is_renewing else self.wiped
-        self._incarnations.update(self.requests.collect_incarnations())
+        if is_complete:
+            self._copies = responders.copied - self._tolerated
+        elif self._copies and not confirms_copies:
+            return
         height = self._epoch.height
-        confirms_copies = self._epoch.layout.fleet_rule.confirms_copies(responders)
         self.confirmed |= self.requests.send_replies(
             self._polled_number, height, height, self._tolerated, confirms_copies
         )

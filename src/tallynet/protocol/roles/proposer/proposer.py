@@ -8,6 +8,8 @@ Acceptors have already promised that one, so such a poll writes nothing, and del
 import math
 from random import Random
 
+from msgspec.structs import replace
+
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -211,9 +213,9 @@ class Proposer:
         rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
         self._poll = Leader(self._ballot, rule, state.log)
         self._poll_number += 1
-        self._prover.handle_poll_start()
+        prepare = replace(self._poll.prepare, confirmed=self._prover.handle_poll_start())
         self._is_poll_complete = False
-        self._broadcast_request(self._poll.prepare, self._poll_number)
+        self._broadcast_request(prepare, self._poll_number)
 
     def _broadcast_accept(self, leader: Leader, poll_number: int = 0) -> None:
         self._ballot = self._poll = None  # a ballot has one proposal
@@ -292,7 +294,7 @@ class Proposer:
             return
         self._leader = leader
         if not leader.entries:
-            incarnations = self._prover.list_incarnations(leader.incarnations, is_recovery=True)
+            incarnations = self._prover.list_incarnations(leader, is_recovery=True)
             decision = self._recovery.build_decision(leader.promised.members, incarnations)
             decision = plan_rebalance(self._settings, self._epoch, decision, {})
             leader.append_entry(encode_proposal(Proposal(decision)))
@@ -347,7 +349,7 @@ class Proposer:
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
-            incarnations=self._prover.list_incarnations(leader.incarnations, is_recovery=False),
+            incarnations=self._prover.list_incarnations(leader, is_recovery=False),
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.

@@ -1,0 +1,34 @@
+# disk-8: with one peer lost, a plain restart stopped a small network
+
+## Found
+
+The documents admitted it. A model tester showed it with 3 to 6 servers, and at a first start.
+
+## Cause
+
+A process could not tell a restart from a rollback, so each restarted peer raised the quorum.
+
+## Fix
+
+An acceptor writes its commit count to `/dev/shm`, which no rollback of a volume changes. If the next process finds the same count and the same
+files, it keeps the previous one's incarnation, and is fresh wherever the chain names that (disk-5). `cluster init` writes the first record.
+
+The record alone, which was the first idea, lowers the tolerance of rollbacks. A directory is copied to another host and runs there; the
+original is then started by mistake, and its own host vouches for it. With the names in the chain, the copy counts as fresh only after a
+decision has replaced the original's incarnation.
+
+Peers that are ready now report such a stall as `no_quorum` once the round has a vote, with the numbers of restarted and wiped peers.
+
+## What remains
+
+After a reboot, or in a new container, there is no proof. The disk is then byte for byte what a rollback of its volume would give, and
+with 3 of 4 peers that rollback must stop the network. `cluster recover` removes the dead peer. `test_three_of_four_continue_after_a_reboot`
+is expected to fail.
+
+## Cost
+
+One page of memory for each acceptor's directory, until the host restarts.
+
+## Test
+
+`test_60_percent_continue_after_all_of_them_restart`, and in `tests/operations/test_restores.py`, the plain restart, the first start and the reboot.

@@ -1,0 +1,71 @@
+"""A fleet of intermittent phones that loses most of its servers, or their disks."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tallynet.client import ApiError
+from tallynet.cluster.creation import create_cluster
+from tallynet.cluster.processes import stop_cluster
+from tallynet.cluster.roster import build_loopback_roster
+from tallynet.protocol.genesis import Settings
+from tests.cluster.support import CLASS_COUNT, PROBE_COUNT, wait_until
+from tests.operations.test_restores import Network
+
+
+@pytest.fixture
+def start_fleet(tmp_path, free_ports):
+    """Return a function that starts a fleet in which round 1 is final, with the label 1."""
+    clusters = []
+
+    def start(server_count, peer_count):
+        roster = build_loopback_roster(peer_count, free_ports[0], free_ports[-peer_count])
+        roster = [replace(entry, intermittent=i >= server_count) for i, entry in enumerate(roster)]
+        settings = Settings(
+            probe_count=PROBE_COUNT,
+            class_count=CLASS_COUNT,
+            target_participation_percent=100,
+            target_timeout_seconds=5.0,
+        )
+        clusters.append(create_cluster(tmp_path / "network", roster, settings))
+        network = Network(clusters[0])
+        network.start_peers(range(peer_count))
+        network.run_round(range(peer_count), 1, 1)
+        return network
+
+    yield start
+    for cluster in clusters:
+        stop_cluster(cluster)
+
+
+def test_running_majority_continues_once_the_operator_names_the_dead_servers(start_fleet):
+    network = start_fleet(3, 7)
+    network.stop_peers([1, 2])
+    network.recover(0, "--after-round=1", "--lost=1", "--lost=2")
+    network.run_round([0, 3, 4, 5, 6], 2, 2)
+
+
+def recover_only_server(start_fleet):
+    network = start_fleet(1, 4)
+    network.stop_peers([0])
+    shutil.rmtree(network.get_path(0) / "state")
+    network.start_peers([0], is_ready=False)
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+    network.recover(0, "--after-round=1")
+    return network
+
+
+def test_only_server_gets_its_rounds_back_from_the_phones(start_fleet):
+    network = recover_only_server(start_fleet)
+    network.run_round(range(4), 2, 2)
+    assert network.read_label(0, 1) == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=ApiError,
+    reason="disk-9: only servers hold votes, so the only server's own vote is on no other disk",
+)
+def test_tally_survives_the_disk_of_the_only_server(start_fleet):
+    recover_only_server(start_fleet).clients[1].get_tally(1, timeout=0)
