@@ -72,6 +72,10 @@ class ClientRequests:
         """The Unix time at which the open round began."""
         return find_opened_time(self._history, self._history.epoch.round_number)
 
+    def list_lost_rounds(self) -> tuple[list[int], list[int]]:
+        """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
+        return self._repair.lost_rounds
+
     def get_status(self) -> Status:
         epoch, attempt = self._history.epoch, self._get_attempt()
         cell, voter = (attempt.cell, attempt.voter) if attempt else (None, None)

@@ -68,6 +68,7 @@ class Repair:
         self._disk = disk
         self._history = history
         self._freshness = freshness
+        self._labels = labels
         self._height_states = height_states
         self._label_repair = LabelRepair(environment, disk, history, labels)
         self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
@@ -79,6 +80,7 @@ class Repair:
         # By height: the last fragment of the failed transfer. The next one continues after it.
         self._blocked: dict[int, FragmentKey] = {}
         self._lost: dict[int, set[FragmentKey]] = {}  # by height; empty if only a closed set is
+        self._lost_bases: dict[int, int] = {}  # by height of `_lost`: the labels that it needs
         self._has_failed = False  # whether the last job was blocked, or has found a loss
         self._retry_time = self._clock.now  # for a blocked height
         self._epoch = history.epoch  # as of the last decisions
@@ -103,9 +105,12 @@ class Repair:
 
     @property
     def lost_rounds(self) -> tuple[list[int], list[int]]:
-        """The rounds whose labels, and the retained ones of which a vote, no server has."""
-        rounds = (self._history.get_decision(height).round_number for height in self._lost)
-        return self._label_repair.list_lost_rounds(), sorted(rounds)
+        """The rounds whose labels, and the retained ones whose tallies, no server can supply."""
+        history, label_rounds = self._history, self._label_repair.list_lost_rounds()
+        rounds = {history.get_decision(height).round_number for height in self._lost}
+        rounds.update(number + 1 for number in label_rounds)  # votes are coded against them
+        retained = range(history.first_retained_round, history.last_final_round + 1)
+        return label_rounds, sorted(number for number in rounds if number in retained)
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
@@ -159,6 +164,11 @@ class Repair:
             return
         for backfill in self._backfills:
             backfill.check_timeouts()
+        for height, base_round in list(self._lost_bases.items()):
+            if height not in self._lost or self._labels.has_labels(base_round):
+                del self._lost_bases[height]
+                if self._lost.pop(height, None) is not None:
+                    self._queue.repeat_height(height)
         self._queue.examine_heights()
         if self._job is not None and not self._is_assigned(self._job):
             self._end_job()
@@ -270,6 +280,7 @@ class Repair:
         base_round = self._queue.rounds[job.height] - 1
         if base_round in self._label_repair.list_lost_rounds():
             self._lost.setdefault(job.height, set()).update(missing)
+            self._lost_bases[job.height] = base_round
         else:
             job.is_blocked = base_round in self._label_repair.list_blocked_rounds()
 
