@@ -183,6 +183,26 @@ def build_carry_over(peer_count: int, seed: int) -> Workload:
     )
 
 
+def build_carry_over_lost_cell(peer_count: int, seed: int) -> Workload:
+    """Like `carry_over`, but two thirds of one small cell are killed until after the abort.
+
+    Its votes can be rebuilt only once those return. It needs at least 40 peers.
+    """
+    peers, times = shuffle_peers(peer_count, seed), np.full(peer_count, 70.0)
+    times[peers[: peer_count // 2]] = 0
+    faults = [
+        Fault(2, "kill", peers[: peer_count // 10], "start", 10, UNTIL_END_SECONDS),
+        Fault(2, "kill_cell", (), "start", 12, 30),
+    ]
+    return replace(
+        _build_close(peer_count, seed, 2, faults),
+        generate_votes=sampled.build_sparse_votes(seed),
+        generate_submit_times=lambda round_number: times * (round_number == 2),
+        settings={"holders_per_cell": peer_count // 8},
+        carrying_rounds=[2],
+    )
+
+
 def build_cell_outage(peer_count: int, seed: int) -> Workload:
     """Half of the peers vote, a fifth of those are killed, and lost holders abort the attempt.
 

@@ -234,14 +234,15 @@ def test_tolerated_faults_pass() -> None:
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
-@pytest.mark.parametrize("last_round", [100, 101])
-def test_counted_vote_may_be_refused_only_after_expiry_and_a_wipe(is_wiped, last_round) -> None:
+@pytest.mark.parametrize("code", ["round_closed", "vote_unknown"])
+def test_counted_vote_is_never_refused_and_unknown_only_after_a_wipe(is_wiped, code) -> None:
     history = add_events(
         Fault("wipe", 0 if is_wiped else 1, 30, 31),
-        build_status(2, 32, last_round),
-        build_error("vote", 1, 33, 409, "round_closed", variant=0),
+        build_status(2, 32, 101),
+        build_error("vote", 1, 33, 409, code, variant=0),
     )
-    assert ("counted_vote_refused" not in find_rules(history)) == (is_wiped and last_round == 101)
+    is_allowed = is_wiped and code == "vote_unknown"
+    assert ("counted_vote_refused" not in find_rules(history)) == is_allowed
 
 
 def test_vote_of_aborted_attempt_may_be_missing() -> None:

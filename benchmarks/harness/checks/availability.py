@@ -32,6 +32,7 @@ DOCUMENTED_ERRORS = {
         (409, "round_closed"),
         (409, "round_not_open"),
         (409, "already_voted"),
+        (409, "vote_unknown"),
         (503, "catching_up"),
     },
     "record": {(404, "round_not_open"), (503, "catching_up")},

@@ -51,7 +51,10 @@ def check_refusals(history: History) -> Violations:
             ]
             if any(_precedes_in_process(history, other, refusal) for other in answered):
                 yield "pending_vote_refused", refusal.describe_request()
-        elif is_counted(history, refusal) and not _is_forgotten(history, refusal):
+        elif code == "vote_unknown":
+            if _was_acknowledged_with_this_disk(history, refusal):
+                yield "counted_vote_refused", refusal.describe_request()
+        elif is_counted(history, refusal):
             yield "counted_vote_refused", refusal.describe_request()
         if (
             code == "round_closed"
@@ -71,15 +74,17 @@ def _precedes_in_process(history: History, first: Exchange, second: Exchange) ->
     return first.reply_time < second.request_time and not has_restarted
 
 
-def _is_forgotten(history: History, vote: Exchange) -> bool:
-    """No peer knows a counted vector once its round has expired and its voter has lost its disk."""
-    expiry_time = history.final_times.get(vote.round + RETAINED_ROUND_COUNT, math.inf)
-    submit_time = history.submit_times[vote.round].get(vote.peer, math.inf)
-    return expiry_time < vote.reply_time and any(
-        fault.peer == vote.peer
-        and fault.kind in DISK_ACTIONS
-        and submit_time < fault.begin_time < vote.reply_time
+def _was_acknowledged_with_this_disk(history: History, vote: Exchange) -> bool:
+    loss_times = [
+        fault.begin_time
         for fault in history.faults
+        if fault.peer == vote.peer and fault.kind in DISK_ACTIONS
+    ]
+    return any(
+        (other.status, other.variant) == (200, vote.variant)
+        and other.reply_time < vote.request_time
+        and not any(other.request_time < time < vote.reply_time for time in loss_times)
+        for other in history.submissions.get((vote.round, vote.peer), [])
     )
 
 
