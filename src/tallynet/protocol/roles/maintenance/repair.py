@@ -164,11 +164,7 @@ class Repair:
             return
         for backfill in self._backfills:
             backfill.check_timeouts()
-        for height, base_round in list(self._lost_bases.items()):
-            if height not in self._lost or self._labels.has_labels(base_round):
-                del self._lost_bases[height]
-                if self._lost.pop(height, None) is not None:
-                    self._queue.repeat_height(height)
+        self._check_lost_bases()
         self._queue.examine_heights()
         if self._job is not None and not self._is_assigned(self._job):
             self._end_job()
@@ -179,6 +175,14 @@ class Repair:
                 self._job = self._start_job(height)
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
+
+    def _check_lost_bases(self) -> None:
+        """Repair a height again once the labels that it needs have returned."""
+        for height, base_round in list(self._lost_bases.items()):
+            if height not in self._lost or self._labels.has_labels(base_round):
+                del self._lost_bases[height]
+                if self._lost.pop(height, None) is not None:
+                    self._queue.repeat_height(height)
 
     def _select_height(self) -> int | None:
         """Return the first examined height. A blocked one waits for all others, and for a pause."""
