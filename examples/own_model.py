@@ -8,7 +8,7 @@ from tallynet.learning import FeatureLearner, Task, TrainingLoop
 
 class NearestNeighbor(FeatureLearner):
     def fit_model(self, features, targets):
-        self.rows, self.classes = features, targets
+        self.rows, self.classes = features.astype(float), targets  # integers would wrap around
 
     def predict_classes(self, features):
         return self.classes[np.linalg.norm(features[:, None] - self.rows, axis=2).argmin(axis=1)]

@@ -2,8 +2,9 @@
 
 import numpy as np
 import pytest
+from msgspec import structs
 
-from tallynet.learning import Bridge
+from tallynet.learning import Bridge, Task
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.neural_model import NeuralModel, create_neural_bridge
 from tallynet.learning.next_word import Examples
@@ -148,3 +149,31 @@ def test_torch_modules_exchange_the_embeddings_that_they_trained():
 def test_torch_modules_with_other_initial_values_have_another_architecture():
     first, second = (create_torch_learner(0, seed).describe_architecture() for seed in (0, 1))
     assert first != second
+
+
+@pytest.mark.parametrize("difference", ["frozen parameter", "buffer", "activation"])
+def test_values_and_layers_that_are_not_merged_are_part_of_the_architecture(difference):
+    torch = pytest.importorskip("torch")
+    from tallynet.learning.torch_adapter import describe_module
+
+    encoder = torch.nn.BatchNorm1d(2).requires_grad_(False)
+    module = torch.nn.Sequential(encoder, torch.nn.ReLU(), torch.nn.Linear(2, 2))
+    architecture = describe_module(module)
+    if difference == "activation":
+        module[1] = torch.nn.Tanh()
+    else:
+        (encoder.running_mean if difference == "buffer" else encoder.bias).add_(1)
+    assert describe_module(module) != architecture
+
+
+def test_task_matches_the_network_that_has_its_bridge_without_a_structure_digest():
+    architecture = Architecture("module", 1, 1, "initial")
+    old, new, other = (
+        Task([0], 2, bridge=Bridge(structs.replace(architecture, structure_digest=digest), 1, 1))
+        for digest in ("", "new", "other")
+    )
+    assert (
+        old.compute_digest() == "8f7b44b723c227e55400aa8bb974f04c0e22fc9b18c064d19a3cc93dab61b4f8"
+    )
+    assert new.has_digest(old.compute_digest())
+    assert not new.has_digest(other.compute_digest())

@@ -1,12 +1,18 @@
 """A vote is what the user's estimator predicts for the task's columns."""
 
 import math
+import runpy
+from pathlib import Path
+from unittest import mock
 
 import numpy as np
+import pandas as pd
+import pytest
+from sklearn.compose import make_column_selector, make_column_transformer
 from sklearn.datasets import load_iris
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import make_pipeline
-from sklearn.preprocessing import OneHotEncoder, StandardScaler
+from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, StandardScaler
 
 from tallynet.learning import Task
 from tallynet.learning.sklearn_adapter import SklearnLearner
@@ -27,3 +33,55 @@ def test_estimator_does_not_see_probes_without_evidence():
     pipeline = make_pipeline(OneHotEncoder(), LogisticRegression())
     learner = SklearnLearner(pipeline, [[0], [1]], [0, 1])
     assert learner.predict_vote(np.array([[1], [100], [0]])).tolist() == [1, -1, 0]
+
+
+FRAME = pd.DataFrame({"code": [0, 0, 1, 1], "size": [0.5, 9.5, 0.5, 9.5]})
+
+
+@pytest.mark.parametrize("columns", [["code", "size"], ["code", 7], [2020, 2021]])
+@pytest.mark.parametrize("has_rows", [False, True])
+def test_reordered_columns_are_refused_however_the_private_rows_are_given(columns, has_rows):
+    frame = FRAME.set_axis(columns, axis=1)
+    task = Task(frame, class_names=range(2))
+    private_data = (frame.to_numpy(), [0, 0, 1, 1]) if has_rows else ([], [])
+    learner = SklearnLearner(LogisticRegression(), *private_data, task=task)
+    learner.distill_labels(task.probe_pool, np.array([0, 0, 1, 1]))
+    assert learner.predict_names(frame).tolist() == list("0011")
+    for predict in (learner.predict_names, learner.predict_classes, learner.predict_vote):
+        with pytest.raises(ValueError, match="has the columns"):
+            predict(frame[columns[::-1]])
+
+
+@pytest.mark.parametrize(
+    "transformer",
+    [
+        make_column_transformer((OneHotEncoder(), ["code"])),
+        make_column_transformer((OneHotEncoder(), make_column_selector(dtype_include=int))),
+        FunctionTransformer(lambda rows: rows[:, :1]),
+    ],
+)
+def test_pipeline_selects_columns_by_name_dtype_or_position(transformer):
+    task = Task(FRAME, class_names=range(2))
+    pipeline = make_pipeline(transformer, LogisticRegression())
+    learner = SklearnLearner(pipeline, FRAME, FRAME["code"], task=task)
+    learner.distill_labels(task.probe_pool, learner.predict_vote(task.probe_pool))
+    assert learner.predict_names(FRAME).tolist() == list("0011")
+
+
+def test_learner_without_rows_keeps_its_labels_through_a_round_without_any():
+    task = Task(FRAME, class_names=range(2))
+    learner, restarted = (SklearnLearner(LogisticRegression(), [], [], task=task) for _ in "ab")
+    learner.distill_labels(task.probe_pool, np.array([0, 1, 0, 1]))
+    learner.distill_labels(task.probe_pool, np.full(4, -1))
+    restarted.set_state(learner.get_state())
+    assert restarted.predict_names(FRAME).tolist() == list("0101")
+
+
+def test_example_measures_distances_between_unsigned_features(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    np.save("probes.npy", probes := np.array([[9], [99]], np.uint8))
+    np.save("class_names.npy", ["low", "high"])
+    np.savez("private.npz", features=probes + 1, targets=["low", "high"])
+    with mock.patch("tallynet.learning.TrainingLoop"), mock.patch("tallynet.client.Client"):
+        model = runpy.run_path(Path(__file__).parents[2] / "examples/own_model.py")["model"]
+    assert model.predict_names(probes).tolist() == ["low", "high"]

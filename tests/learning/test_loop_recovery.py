@@ -11,7 +11,10 @@ import pytest
 from tallynet import client as api
 from tallynet.errors import OperatorError
 from tallynet.learning import Task, TrainingLoop, training_loop
+from tallynet.learning.bridge import Architecture, Bridge
 from tallynet.learning.training_loop import LearnerError
+from tallynet.tally.codec import VectorCodec
+from tests.learning.test_bridge import Matrix
 from tests.learning.test_training_loop import TASK, InMemoryPeer, RecordingLearner
 
 NOT_FINAL = api.NotFinalError(404, "not_final", "")
@@ -183,3 +186,37 @@ def test_checkpoint_that_changed_between_two_calls_is_not_overwritten(path):
     np.savez(path, **dict(np.load(path)) | {"state.rounds": np.array([1])})
     loop.run_round()
     assert learner.distilled_rounds == [1, 3]
+
+
+def test_exception_of_get_state_is_a_learner_error(path, monkeypatch):
+    loop = TrainingLoop(learner := RecordingLearner(), TASK, InMemoryPeer(), path)
+    with monkeypatch.context() as patch, pytest.raises(LearnerError, match="get_state failed"):
+        patch.setattr(learner, "get_state", lambda: {"rounds": np.array([None])})
+        loop.run_round()
+    loop.run_round()
+    assert learner.distilled_rounds == [1]
+
+
+@pytest.mark.parametrize("slice_count", [1])
+def test_bridge_values_fit_their_budget_as_the_peer_encodes_them(path, slice_count):
+    class MatrixLearner(Matrix, RecordingLearner):
+        distilled_rounds = ()
+
+        def predict_vote(self, probes):
+            return random.integers(32_000, size=len(probes))
+
+        def distill_labels(self, probes, labels):
+            pass
+
+    random = np.random.default_rng(0)
+    learner = MatrixLearner(random.normal(size=(1000, 16)), changes=np.ones(1000))
+    bridge = Bridge(Architecture("matrix", 1000, 16, ""), 1, 1, 4000, value_bits=4)
+    task = Task(np.arange(5000), 32_000, bridge=bridge)
+    TrainingLoop(
+        learner, task, peer := InMemoryPeer(task=task, slice_count=slice_count), path
+    ).run_round()
+    vote, codec = np.array(peer.last_vote, np.int32), VectorCodec(21_000, 32_000, None)
+    byte_count = sum(map(len, codec.encode_slices(vote, slice_count)))
+    vote[5000:] = -1
+    byte_count -= sum(map(len, codec.encode_slices(vote, slice_count)))
+    assert 3600 < byte_count <= 4000

@@ -109,3 +109,21 @@ def test_invalid_build_writes_nothing(tmp_path, options, message):
     result = run_learn(f"build text.txt --output shared.task {options}")
     assert result.exit_code and message in result.output
     assert [path.read_text(encoding="utf-8") for path in tmp_path.iterdir()] == [TEXT]
+
+
+@pytest.mark.parametrize(
+    ("word", "prefixes"),
+    [
+        ("안녕", "ㅇ 아 안 안ㄴ 안녀"),
+        ("과자", "고 과 괒"),
+        ("달걀", "달 닭 달갸"),
+        ("προσοχη", "\u03a0\u03a1\u039f\u03a3"),
+        ("\u203c\ufe0f", "\u203c"),
+    ],
+)
+def test_each_keystroke_of_a_word_completes_to_it(tmp_path, word, prefixes):
+    run_learn("build text.txt --output shared.task")
+    (tmp_path / "own.txt").write_text(f"{word} 사랑\n" * 2, encoding="utf-8")
+    for prefix in prefixes.split():
+        output = run_learn(f"predict --task shared.task --text own.txt --prefix {prefix}").output
+        assert output.split() == [word]

@@ -31,7 +31,7 @@ class InMemoryPeer:
     def __init__(self, last_final_round=0, genesis_digest="a", task=TASK, **status_changes):
         counts = {"always_on_count": 10, "target_vote_count": 6, "progress": Progress(0, 6, 10, "")}
         settings = structs.asdict(task.create_settings()) | counts | {"intermittent": False}
-        settings |= {"state": "ready", "cause": "none"}
+        settings |= {"state": "ready", "cause": "none", "slice_count": 1, "registered_count": 10}
         settings |= status_changes
         self.status = SimpleNamespace(
             peer=0, last_final_round=last_final_round, genesis_digest=genesis_digest, **settings
@@ -291,6 +291,7 @@ def test_missed_round_of_an_intermittent_peer_is_no_warning(checkpoint_path, cap
     [
         ({}, None, 3_600),
         ({"always_on_count": 2}, None, 604_800),
+        ({"always_on_count": 9}, None, 604_800),  # a cohort minimum may need the other peer
         ({"target_vote_count": 8}, None, 604_800),
         ({"always_on_count": 2}, 60, 60),
     ],

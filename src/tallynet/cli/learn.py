@@ -32,7 +32,7 @@ from tallynet.learning.keyboard import task as keyboard_task
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
 from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT, normalize_text
+from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT
 from tallynet.learning.learner import State
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
@@ -285,7 +285,7 @@ def predict_words(
     """Print the most likely words after a message that starts with WORDS, best first."""
     if words and contexts_path:
         raise click.UsageError("give WORDS or --contexts, not both.")
-    task, prefix = read_text_task(task_path), normalize_text(prefix)
+    task = read_text_task(task_path)
     messages = read_lines([contexts_path]) if contexts_path else [" ".join(words)]
     if isinstance(task, Task):
         examples = Vocabulary(task).encode_examples(read_lines([text_path]))

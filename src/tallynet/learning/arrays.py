@@ -44,9 +44,9 @@ def convert_features(name: str, values: Any) -> Array:
 
 
 def get_column_names(values: Any) -> tuple[str, ...]:
-    """Return the column names of a DataFrame whose columns are named, or else no names."""
+    """Return the column names of a DataFrame, or no names if they are only the positions."""
     names = tuple(getattr(values, "columns", ()))
-    return names if all(isinstance(name, str) for name in names) else ()
+    return () if names == tuple(range(len(names))) else tuple(map(str, names))
 
 
 def convert_column(name: str, values: Any) -> Array:

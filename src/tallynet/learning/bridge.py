@@ -9,7 +9,7 @@ earlier merge to apply one. journal/bridge.md compares the alternatives.
 import bisect
 import hashlib
 import math
-from typing import Protocol, Self, runtime_checkable
+from typing import NamedTuple, Protocol, Self, runtime_checkable
 
 import numpy as np
 from msgspec import Struct, structs
@@ -23,7 +23,7 @@ DEFAULT_STRIPE_COUNT = 10
 DEFAULT_BUDGET_BYTES = 16_000
 
 
-class Architecture(Struct, frozen=True):
+class Architecture(Struct, frozen=True, omit_defaults=True):
     """A model's mergeable parameters, as a matrix. Only peers with equal values merge."""
 
     name: str
@@ -31,6 +31,8 @@ class Architecture(Struct, frozen=True):
     row_width: int
     # Rows are comparable only between models that were trained from the same values.
     initial_digest: str
+    # Of what is not merged, but gives the rows their meaning: layer types and frozen values.
+    structure_digest: str = ""
 
     @classmethod
     def from_initial_rows(cls, name: str, rows: Array) -> Self:
@@ -52,6 +54,14 @@ class Mergeable(Protocol):
 
     def set_rows(self, indices: Array, rows: Array) -> None:
         """Replace those rows. `get_state` must include the change."""
+
+
+class VoteLayout(NamedTuple):
+    """The peer encodes the bridge's values together with the task's, which changes their size."""
+
+    task_vote: Array
+    class_count: int  # of the network
+    slice_count: int
 
 
 class Bridge(Struct, frozen=True):
@@ -100,11 +110,16 @@ class Bridge(Struct, frozen=True):
         return np.arange(first_row, self.architecture.row_count, self.stripe_count)
 
     def create_vote(
-        self, learner: Mergeable, round_number: int, previous_labels: Array | None = None
+        self,
+        learner: Mergeable,
+        round_number: int,
+        previous_labels: Array | None = None,
+        layout: VoteLayout | None = None,
     ) -> Array:
         """Return the values of as many of the stripe's most changed rows as fit the budget.
 
-        The peer encodes a vote against `previous_labels`, so they determine its size.
+        The peer encodes a vote against `previous_labels`, so they determine its size. They
+        include the task's probes if there is a `layout`.
         """
         stripe = self.select_stripe(round_number)
         changes = learner.measure_row_changes()
@@ -114,19 +129,23 @@ class Bridge(Struct, frozen=True):
         rows = learner.get_rows(stripe[offsets])
         _check_shape("get_rows", rows, (len(offsets), self.architecture.row_width))
         classes = self._quantize_rows(rows)
-        codec = VectorCodec(self.probe_count, self.class_count, previous_labels)
+        task_vote, class_count, slice_count = layout or (np.zeros(0, np.int32), self.class_count, 1)
+        codec = VectorCodec(len(task_vote) + self.probe_count, class_count, previous_labels)
 
         def build_vote(row_count: int) -> Array:
             vote = np.full(self.probe_count, ABSTAIN, np.int32)
             vote.reshape(-1, self.architecture.row_width)[offsets[:row_count]] = classes[:row_count]
             return vote
 
-        row_count = bisect.bisect_right(
-            range(1, len(offsets) + 1),
-            self.budget_bytes,
-            key=lambda count: len(codec.encode_slices(build_vote(count), 1)[0]),
-        )
-        return build_vote(row_count)
+        def measure_vote(row_count: int) -> int:
+            vote = np.concatenate([task_vote, build_vote(row_count)])
+            return sum(map(len, codec.encode_slices(vote, slice_count)))
+
+        if len(offsets) == 0:
+            return build_vote(0)
+        maximum_bytes = self.budget_bytes + (measure_vote(0) if layout else 0)
+        row_counts = range(1, len(offsets) + 1)
+        return build_vote(bisect.bisect_right(row_counts, maximum_bytes, key=measure_vote))
 
     def apply_labels(self, learner: Mergeable, round_number: int, labels: Array) -> int:
         """Replace the rows that have a label for each value, and return their number."""

@@ -59,12 +59,16 @@ def lock_checkpoint(path: Path) -> Iterator[None]:
 
 def save_checkpoint(path: Path, learner: Stateful, header: CheckpointHeader) -> None:
     """Write an .npz archive that only its owner can read. A crash leaves the old or the new one."""
+    replace_file(path, encode_checkpoint(learner, header))
+
+
+def encode_checkpoint(learner: Stateful, header: CheckpointHeader) -> bytes:
     arrays = {_STATE_PREFIX + name: array for name, array in learner.get_state().items()}
     header = msgspec.structs.replace(header, format_version=_FORMAT_VERSION)
     arrays[_HEADER_NAME] = np.array(msgspec.json.encode(header))
     archive = io.BytesIO()
     np.savez(archive, allow_pickle=False, **arrays)
-    replace_file(path, archive.getvalue())
+    return archive.getvalue()
 
 
 def restore_checkpoint(path: Path, learner: Stateful, task_digest: str) -> CheckpointHeader:

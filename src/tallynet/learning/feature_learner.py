@@ -49,6 +49,7 @@ class FeatureLearner(abc.ABC):
         if task:
             self._check_private_data(task)
         self._evidence = EvidenceRule(self._features, evidence_radius)
+        self._state: State = {"probes": self._features[:0], "labels": self._targets[:0]}
         self.distill_labels(self._features[:0], self._targets[:0])
 
     @abc.abstractmethod
@@ -66,8 +67,7 @@ class FeatureLearner(abc.ABC):
         """Return the current model's class name for each row."""
         if not self._class_names:
             raise ValueError("the learner has no task with class_names; use predict_classes")
-        _check_column_names(get_column_names(features), self._column_names)
-        classes = self.predict_classes(convert_features("features", features))
+        classes = self.predict_classes(self._convert_rows("features", features))
         return np.asarray(np.array(self._class_names)[classes])
 
     def check_task(self, task: Task, has_checkpoint: bool = False) -> None:
@@ -104,7 +104,7 @@ class FeatureLearner(abc.ABC):
             )
 
     def predict_vote(self, probes: Array) -> Array:
-        probes = convert_features("probes", probes)
+        probes = self._convert_rows("probes", probes)
         has_evidence = self._evidence.has_evidence(probes)
         vote = np.full(len(probes), ABSTAIN, np.int64)
         if not has_evidence.any():
@@ -121,10 +121,10 @@ class FeatureLearner(abc.ABC):
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         has_label = labels != ABSTAIN
-        probes, labels = convert_features("probes", probes)[has_label], labels[has_label]
+        probes, labels = self._convert_rows("probes", probes)[has_label], labels[has_label]
         if parts := [part for part in (self._features, probes) if len(part)]:
             self.fit_model(np.concatenate(parts), np.concatenate([self._targets, labels]))
-        self._state = {"probes": probes, "labels": labels}
+            self._state = {"probes": probes, "labels": labels}
 
     def get_state(self) -> State:
         """Return the latest labels, from which `set_state` fits the model again."""
@@ -132,11 +132,18 @@ class FeatureLearner(abc.ABC):
 
     def set_state(self, state: State) -> None:
         self.distill_labels(state["probes"], state["labels"])
+        self._state = state
+
+    def _convert_rows(self, name: str, rows: ArrayLike) -> Array:
+        _check_column_names(get_column_names(rows), self._column_names)
+        return convert_features(name, rows)
 
     def _check_private_data(self, task: Task) -> None:
+        if len(self._features) > 0:
+            _check_column_names(self._column_names, task.column_names)
+        self._column_names = task.column_names or self._column_names
         if len(self._features) == 0:
             return
-        _check_column_names(self._column_names, task.column_names)
         shape, expected_shape = self._features.shape[1:], task.probe_pool.shape[1:]
         if shape != expected_shape:
             raise ValueError(f"a row of features has shape {shape}; a probe has {expected_shape}")

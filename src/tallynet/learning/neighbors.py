@@ -6,6 +6,8 @@ from tallynet.learning.learner import Array
 
 _BLOCK_SIZE = 512  # the distances between two blocks fit the CPU's cache
 _SAMPLE_SIZE = 1_024
+# Below this share of a query's squared norm, cancellation leaves a squared distance too few digits.
+_MINIMUM_DISTANCE_RATIO = 1e-6
 
 
 def estimate_median_spacing(rows: Array) -> float:
@@ -60,10 +62,18 @@ def _sample_indices(row_count: int) -> Array:
     return np.random.default_rng(0).permutation(row_count)[:_SAMPLE_SIZE]
 
 
+@np.errstate(over="ignore", invalid="ignore")
 def _compute_squared_distances(queries: Array, rows: Array) -> Array:
-    """One matrix product. Centering keeps it precise for values such as timestamps."""
-    center = rows.mean(axis=0)
-    queries, rows = queries - center, rows - center
-    left = np.column_stack([queries, np.ones(len(queries)), np.square(queries).sum(axis=1)])
-    right = np.column_stack([-2 * rows, np.square(rows).sum(axis=1), np.ones(len(rows))])
-    return np.asarray(left @ right.T)
+    """One matrix product. Centering keeps it precise for values such as timestamps.
+
+    A query that is far from the center and near a row is compared by subtraction.
+    """
+    center = np.median(rows, axis=0)
+    query_offsets, row_offsets = queries - center, rows - center
+    norms = np.square(query_offsets).sum(axis=1)
+    left = np.column_stack([query_offsets, np.ones(len(queries)), norms])
+    row_norms = np.square(row_offsets).sum(axis=1)
+    distances: Array = left @ np.column_stack([-2 * row_offsets, row_norms, np.ones(len(rows))]).T
+    for index in np.flatnonzero(~(distances.min(axis=1) > _MINIMUM_DISTANCE_RATIO * norms)):
+        distances[index] = np.square(rows - queries[index]).sum(axis=1)
+    return distances

@@ -1,6 +1,6 @@
 """A learner for any scikit-learn classifier. It needs the `sklearn` extra."""
 
-import copy
+import contextlib
 from typing import Any
 
 import numpy as np
@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 from sklearn.base import clone
 from sklearn.dummy import DummyClassifier
 
+from tallynet.learning.arrays import get_column_names
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array
@@ -18,6 +19,7 @@ class SklearnLearner(FeatureLearner):
     """Fits a clone of `estimator` after each round. `self.estimator` is the latest fit.
 
     Many estimators refuse a single class, so a `DummyClassifier` is fitted while there is only one.
+    The estimator gets arrays. If it refuses them and the columns have names, it gets DataFrames.
     """
 
     def __init__(
@@ -30,17 +32,42 @@ class SklearnLearner(FeatureLearner):
         evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
     ) -> None:
         self.estimator = self._template = estimator
+        self._needs_frames = False
+        dtypes = getattr(features, "dtypes", ())
+        self._column_dtypes = dict(zip(get_column_names(features), dtypes, strict=False))
         super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
 
     def fit_model(self, features: Array, targets: Array) -> None:
         has_one_class = targets.min() == targets.max()
         estimator = DummyClassifier() if has_one_class else clone(self._template)
-        self.estimator = estimator.fit(features, targets)
+        try:
+            self.estimator = estimator.fit(self._create_input(features), targets)
+        except (AttributeError, LookupError, TypeError, ValueError):
+            if self._needs_frames or not self._column_names:
+                raise
+            self.estimator = clone(self._template).fit(self._create_frame(features), targets)
+            self._needs_frames = True
 
     def predict_classes(self, features: Array) -> Array:
-        # Each call gets its own copy, because a transformer may change its input in place.
-        self._check_scores(copy.deepcopy(features))
-        return np.asarray(self.estimator.predict(copy.deepcopy(features)))
+        features = self._convert_rows("features", features)
+        self._check_scores(self._create_input(features))
+        return np.asarray(self.estimator.predict(self._create_input(features)))
+
+    def _create_input(self, features: Array) -> Any:
+        """Return a copy, because a transformer may change its input in place."""
+        return self._create_frame(features) if self._needs_frames else features.copy()
+
+    def _create_frame(self, features: Array) -> Any:
+        """A column gets the dtype of the private rows, unless that would change a value."""
+        import pandas as pd  # type: ignore[import-untyped, unused-ignore]
+
+        frame = pd.DataFrame(features, columns=list(self._column_names), copy=True)
+        for name, dtype in self._column_dtypes.items():
+            with contextlib.suppress(KeyError, TypeError, ValueError):
+                column = frame[name].astype(str(dtype))
+                if column.astype(features.dtype).equals(frame[name]):
+                    frame[name] = column
+        return frame
 
     def _check_scores(self, features: Array) -> None:
         """`predict` takes an argmax, which turns NaN scores into the lowest class that has one."""

@@ -127,7 +127,7 @@ class Task(BaseTask):
             rotation_count=rotation_count,
             class_names=names,
             bridge=bridge,
-            column_names=column_names or get_column_names(probe_pool),
+            column_names=tuple(map(str, column_names)) or get_column_names(probe_pool),
             minimum_label_votes=_convert_count("minimum_label_votes", minimum_label_votes, 1),
         )
 
@@ -155,9 +155,15 @@ class Task(BaseTask):
         """Networks and checkpoints of format 1 have the digest of the pool in its own dtype.
 
         A task whose `class_names` are the class indices also matches the task without names.
+        Networks of earlier releases have the digest of a bridge without its `structure_digest`.
         """
         if digest == self.compute_digest() or digest == self._hash_content(self.probe_pool.dtype):
             return True
+        if self.bridge and self.bridge.architecture.structure_digest:
+            architecture = msgspec.structs.replace(self.bridge.architecture, structure_digest="")
+            bridge = msgspec.structs.replace(self.bridge, architecture=architecture)
+            if replace(self, bridge=bridge).has_digest(digest):
+                return True
         has_index_names = self.class_names == tuple(map(str, range(self.class_count)))
         return has_index_names and replace(self, class_names=()).has_digest(digest)
 

@@ -10,6 +10,7 @@ import regex
 
 from tallynet.learning.bridge import Bridge
 from tallynet.learning.keyboard.task import MAXIMUM_TASK_BYTES, KeyboardTask, decode_task
+from tallynet.learning.keyboard.tokens import WORD_TOKENIZER
 from tallynet.learning.learner import Array
 from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
@@ -69,7 +70,7 @@ class Vocabulary:
     def suggest_words(
         self, model: NextWordModel, messages: Iterable[str], word_count: int, prefix: str
     ) -> Iterator[list[str]]:
-        is_candidate = np.array([word.startswith(prefix) for word in self._words])
+        is_candidate = WORD_TOKENIZER.match_prefix(self._words, prefix)
         for message in messages:
             context: Array = np.array(self._encode_line(message)[-2:], np.int32)
             scores = model.score_words(context)

@@ -1,7 +1,9 @@
 """A learner for any PyTorch module that returns class logits. It needs the `torch` extra."""
 
+import hashlib
 from collections.abc import Callable, Iterator
 
+import msgspec
 import numpy as np
 import torch
 from numpy.typing import ArrayLike
@@ -24,7 +26,20 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
     """
     shapes = ", ".join(str(list(parameter.shape)) for parameter in _list_trainable(module))
     name = f"{type(module).__name__}({shapes})"
-    return Architecture.from_initial_rows(name, _read_rows(module, row_width))
+    architecture = Architecture.from_initial_rows(name, _read_rows(module, row_width))
+    return msgspec.structs.replace(architecture, structure_digest=_hash_structure(module))
+
+
+def _hash_structure(module: torch.nn.Module) -> str:
+    """Hash the types of the layers, and the frozen parameters and buffers of the `state_dict`."""
+    digest = hashlib.sha256(" ".join(type(layer).__name__ for layer in module.modules()).encode())
+    for value in module.state_dict(keep_vars=True).values():
+        if isinstance(value, torch.Tensor) and not value.requires_grad:
+            array = _convert_tensor(value)
+            dtype = np.dtype("f4") if array.dtype.kind == "f" else array.dtype
+            digest.update(str(array.shape).encode())
+            digest.update(array.astype(dtype.newbyteorder("<")).tobytes())
+    return digest.hexdigest()
 
 
 class TorchLearner(FeatureLearner):
@@ -71,6 +86,7 @@ class TorchLearner(FeatureLearner):
 
     def predict_classes(self, features: Array) -> Array:
         self.module.eval()
+        features = self._convert_rows("features", features)
         batches = torch.split(self._convert_features(features), self._batch_size)
         with torch.no_grad():
             maxima = [self._compute_logits(batch).max(1) for batch in batches]

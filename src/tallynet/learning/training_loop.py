@@ -18,13 +18,13 @@ from msgspec.structs import replace
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning.bridge import Mergeable
+from tallynet.learning.bridge import Mergeable, VoteLayout
 from tallynet.learning.checkpoint import (
     CheckpointHeader,
     apply_state,
+    encode_checkpoint,
     lock_checkpoint,
     read_matching_checkpoint,
-    save_checkpoint,
 )
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.file_versions import compute_file_version
@@ -39,6 +39,7 @@ from tallynet.learning.learner import (
 )
 from tallynet.learning.task import BaseTask, Task
 from tallynet.protocol.interface import RoundRecord
+from tallynet.runtime.files import replace_file
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
 
 DEFAULT_TIMEOUT_SECONDS = 3600.0
@@ -87,7 +88,7 @@ class TrainingLoop:
     """Resumes from `checkpoint_path` if that file exists.
 
     `timeout_seconds` limits each wait for the peer, also for its start. The default is one hour;
-    where rounds wait for intermittent peers or a participation target, a round may take 7 days.
+    in a network with intermittent peers or a participation target, a round may take 7 days.
     `report_acknowledgement` may be called more than once per round. `prepare_vote` is called before
     each vote is computed.
 
@@ -123,7 +124,8 @@ class TrainingLoop:
         # Only its constant fields are used, which a peer that is catching up also knows.
         status = self._status = self._retry_request("the peer has no status", self._request_status)
         _check_task(task, status)
-        self._mergeable = _select_mergeable(learner, task)
+        with _wrap_learner_errors(learner, "describe_architecture", 0):
+            self._mergeable = _select_mergeable(learner, task)
         self._header = CheckpointHeader(
             type(learner).__name__, status.task_digest, status.genesis_digest, 0
         )
@@ -217,7 +219,9 @@ class TrainingLoop:
         return labels, merged_row_count
 
     def _save_learner(self, header: CheckpointHeader) -> None:
-        save_checkpoint(self._checkpoint_path, self._learner, header)
+        with _wrap_learner_errors(self._learner, "get_state", header.round):
+            content = encode_checkpoint(self._learner, header)
+        replace_file(self._checkpoint_path, content)
         self._header = header
         self._checkpoint_version = compute_file_version(self._checkpoint_path)
 
@@ -249,7 +253,8 @@ class TrainingLoop:
                 raise self._describe_mismatch(header, "is not final on this peer") from error
 
         self._retry_round_request(header.round, check_history)
-        initial_state = copy.deepcopy(dict(self._learner.get_state()))
+        with _wrap_learner_errors(self._learner, "get_state", 0):
+            initial_state = copy.deepcopy(dict(self._learner.get_state()))
         try:
             self._load_learner(version, header, state)
         except OperatorError:
@@ -282,15 +287,18 @@ class TrainingLoop:
         )
 
     def _get_last_final_round(self) -> int:
-        def request_round() -> int:
+        return self._get_ready_status().last_final_round
+
+    def _get_ready_status(self) -> api.PeerStatus:
+        def request_status() -> api.PeerStatus:
             status = self._request_status()
             if status.state != "ready":
                 raise api.CatchingUpError(
                     503, "catching_up", f"the peer is not ready: {status.cause}"
                 )
-            return status.last_final_round
+            return status
 
-        return self._retry_round_request(self.completed_round + 1, request_round)
+        return self._retry_round_request(self.completed_round + 1, request_status)
 
     def _create_vote(self, round_number: int) -> _Vote:
         if self._vote is None or self._vote.round != round_number:
@@ -304,19 +312,19 @@ class TrainingLoop:
                         f"vote has {len(vector)} elements; expected {probe_count}"
                     )
                 check_class_range(vector, self._task.class_count)
-            vector = np.concatenate([vector, self._create_bridge_vote(round_number)])
+            vector = np.concatenate([vector, self._create_bridge_vote(round_number, vector)])
             self._vote = _Vote(round_number, vector, time.monotonic() - start_time)
         return self._vote
 
-    def _create_bridge_vote(self, round_number: int) -> Array:
+    def _create_bridge_vote(self, round_number: int, task_vote: Array) -> Array:
         bridge = self._task.bridge
         if bridge is None or self._mergeable is None:
             return np.full(bridge.probe_count if bridge else 0, ABSTAIN, np.int32)
-        previous_labels = None
-        if round_number > 1:
-            previous_labels = self._fetch_labels(round_number - 1).labels[self._task.probe_count :]
+        previous_labels = self._fetch_labels(round_number - 1).labels if round_number > 1 else None
+        status = self._get_ready_status()
+        layout = VoteLayout(task_vote, status.class_count, slice_count=1)
         with _wrap_learner_errors(self._learner, "get_rows", round_number):
-            return bridge.create_vote(self._mergeable, round_number, previous_labels)
+            return bridge.create_vote(self._mergeable, round_number, previous_labels, layout)
 
     def _merge_rows(self, result: RoundLabels) -> int:
         if self._task.bridge is None or self._mergeable is None:
@@ -479,7 +487,8 @@ def _adapt_learner(
 
 
 def _has_long_rounds(status: api.PeerStatus) -> bool:
-    return min(status.always_on_count, status.progress.quorum) < status.target_vote_count
+    has_intermittent_peers = status.always_on_count < status.registered_count
+    return has_intermittent_peers or status.progress.quorum < status.target_vote_count
 
 
 def _check_task(task: BaseTask, status: api.PeerStatus) -> None:

@@ -1,12 +1,19 @@
 """Selection, evaluation, prediction, rollback and export agree on one model and one baseline."""
 
+import numpy as np
+import pytest
+
 from tallynet.learning.keyboard.learner import Keyboard
+from tallynet.learning.keyboard.neural import NeuralKeyboard
+from tallynet.learning.keyboard.predictor import Predictor
+from tallynet.learning.learner import RoundLabels
 from tests.learning.keyboard.support import (
     create_keyboards,
     create_task,
     generate_text,
     run_rounds,
     suggest_words,
+    write_file,
 )
 
 
@@ -22,3 +29,74 @@ def test_phone_that_rejects_the_labels_suggests_the_elected_words(tmp_path):
     keyboards[1].roll_back()
     (tmp_path / "1.txt").write_text("")
     assert suggest_words(keyboards[1], "", prefix="ye") == []
+
+
+def generate_independent_words(seed, line_count, new_word_share=0):
+    """Return lines of 10 Zipf-distributed words, from which other phones can learn nothing."""
+    random, weights = np.random.default_rng(seed), 1 / np.arange(1, 2001)
+    words = random.choice(2000, (line_count, 10), p=weights / weights.sum())
+    is_new = random.random(words.shape) < new_word_share
+    words[is_new] = random.integers(2000, 10**9, is_new.sum())
+    return "".join(" ".join(f"w{word}" for word in row) + "\n" for row in words)
+
+
+def learn_empty_round(keyboard, round_number):
+    no_labels = np.full(keyboard.task.probe_count, -1, np.int8)
+    previous = RoundLabels(round_number - 1, no_labels, no_labels) if round_number > 1 else None
+    keyboard.learn_rounds(previous, [RoundLabels(round_number, no_labels, no_labels)])
+
+
+@pytest.fixture
+def task(tmp_path):
+    return create_task(tmp_path, generate_independent_words(0, 5000), probe_count=5000)
+
+
+def test_selection_and_prediction_use_the_baseline_that_is_reported(tmp_path, task):
+    path = write_file(tmp_path, "own.txt", generate_independent_words(1, 600))
+    keyboard, counts_alone = NeuralKeyboard(task, path), Keyboard(task, path).compare_models().model
+    assert keyboard.compare_models() == (counts_alone, counts_alone)
+    learn_empty_round(keyboard, 1)
+    assert keyboard.compare_models() == (counts_alone, counts_alone)
+
+
+@pytest.mark.parametrize(("old_count", "new_count"), [(90, 92), (120, 100)])
+def test_model_is_not_judged_on_text_that_it_has_learned(tmp_path, old_count, new_count):
+    task = create_task(tmp_path, generate_text(0, 600, 2000, grammar_seed=1), probe_count=3000)
+    lines = generate_text(1, 200, 100).splitlines(True)[:50]
+    lines += generate_independent_words(1, 80).splitlines(True)
+    old_text, new_text = ("".join(lines[: count + 9]) for count in (old_count, new_count))
+    keyboard = NeuralKeyboard(task, write_file(tmp_path, "own.txt", old_text))
+    learn_empty_round(keyboard, 1)
+    restarted = NeuralKeyboard(task, write_file(tmp_path, "own.txt", new_text))
+    restarted.set_state(keyboard.get_state())
+    baseline, metrics = restarted.compare_models()
+    assert metrics.perplexity > 0.95 * baseline.perplexity
+
+
+def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):
+    events = []
+
+    def record_calls(name):
+        method = getattr(Predictor, name)
+
+        def call_method(predictor, tokens, **options):
+            events.append((name, {word for word in tokens.tolist() if word >= task.class_count}))
+            return method(predictor, tokens, **options)
+
+        monkeypatch.setattr(Predictor, name, call_method)
+
+    record_calls("fit_offsets")
+    record_calls("score_text")
+    path = write_file(tmp_path, "own.txt", generate_independent_words(1, 100, new_word_share=1))
+    Keyboard(task, path).compare_models()
+    indices = [index for index, (name, _) in enumerate(events) if name == "score_text"]
+    assert [events[index][1] & events[index - 1][1] for index in indices] == [set(), set()]
+
+
+def test_labels_for_unknown_words_are_no_gain(tmp_path, task):
+    texts = [generate_independent_words(seed, 1000, new_word_share=0.1) for seed in range(1, 5)]
+    keyboards = create_keyboards(tmp_path, task, texts)
+    run_rounds(keyboards, 2)
+    test_path = write_file(tmp_path, "test.txt", generate_independent_words(9, 100, 0.1))
+    for baseline, metrics in map(keyboards[0].compare_models, (None, test_path)):
+        assert metrics.perplexity > 0.97 * baseline.perplexity

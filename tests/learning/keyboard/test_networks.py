@@ -9,6 +9,7 @@ from tallynet.errors import OperatorError
 from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.keyboard.task import read_task
 from tallynet.learning.keyboard.tokens import Tokenizer
+from tallynet.learning.learner import RoundLabels
 from tests.learning.keyboard.support import (
     create_keyboards,
     create_task,
@@ -73,6 +74,8 @@ def test_exported_network_has_the_same_probabilities(directory, monkeypatch):
     (logits,) = session.run(["logits"], {"contexts": contexts})
     model = network.NetworkModel(task.weights)
     expected = model.compute_probabilities(np.array([1, 5, 9]), np.arange(1, 4))
+    expected[:, :2] = 0  # the markers are never suggested
+    expected /= expected.sum(axis=1, keepdims=True)
     np.testing.assert_allclose(torch.tensor(logits).softmax(1), expected, atol=1e-5)
 
 
@@ -106,3 +109,31 @@ def test_token_ids_need_an_explicit_evidence_radius():
         TorchLearner(*arguments)
     learner = TorchLearner(*arguments, epoch_count=1, evidence_radius=math.inf)
     assert learner.predict_vote(np.array([[5, 5]])).min() >= 0
+
+
+def test_export_after_a_rollback_has_only_the_merges_of_that_model(directory):
+    task = read_task(directory / "task")
+    task = task.add_network(task.weights, pretrained.create_network_bridge(task.weights))
+    texts = [generate_text(i, 60, 60) for i in range(4)]
+    (first,) = run_rounds(create_keyboards(directory, task, texts), 1)
+    keyboard, restarted = (pretrained.PretrainedKeyboard(task, directory / "0.txt") for _ in "ab")
+    keyboard.set_rows(np.array([5]), np.full((1, network.EMBEDDING_WIDTH), 0.1))
+    keyboard.learn_rounds(None, [first])
+    expected = keyboard.distill_network().weights["embedding"]
+    keyboard.set_rows(np.array([5, 6]), np.full((2, network.EMBEDDING_WIDTH), -0.1))
+    keyboard.learn_rounds(first, [RoundLabels(2, *first[1:])])
+    keyboard.roll_back()
+    restarted.set_state(keyboard.get_state())
+    np.testing.assert_array_equal(restarted.distill_network().weights["embedding"], expected)
+
+
+def test_logits_beyond_the_vocabulary_are_ignored_and_too_few_are_refused(tmp_path):
+    task = create_task(tmp_path, "abc", tokenizer=Tokenizer("letters", list), vocabulary="abcd^")
+
+    def create_keyboard(width):
+        model = TorchLanguageModel(lambda ids: 9.0 * torch.eye(width)[(ids + 1) % 4], start_id=4)
+        return Keyboard(task, write_file(tmp_path, "own.txt", "abd"), model)
+
+    assert suggest_words(create_keyboard(8), "ab", 3) == suggest_words(create_keyboard(5), "ab", 3)
+    with pytest.raises(ValueError, match="has 4 tokens; the task's vocabulary has 5"):
+        suggest_words(create_keyboard(4), "ab")

@@ -119,3 +119,10 @@ def test_only_the_word_with_enough_votes_is_spelled(class_count):
         "👩\u200d💻": 0,
     }
     assert elect_words(["swordfish"], ["swordfish"], ["swordfist"], ["sword"]) == {}
+
+
+def test_labels_decode_where_indices_have_32_bits(monkeypatch):
+    probes = Probes([(np.arange(50_000)[:, None], np.full(50_000, 16))], 100_000, 0)
+    labels, find_indices = np.full(50_000, 7, np.int32), np.flatnonzero
+    monkeypatch.setattr(np, "flatnonzero", lambda mask: find_indices(mask).astype(np.int32))
+    assert probes.decode_labels(labels, np.zeros(50_000, np.int8)).words.tolist() == [7] * 50_000

@@ -1,13 +1,16 @@
 import numpy as np
 import pytest
 
+from tallynet.learning.keyboard.task import read_task
 from tallynet.learning.keyboard.tokens import (
     WORD_TOKENIZER,
+    Tokenizer,
     encode_lines,
     select_contexts,
     split_held_out,
     split_words,
 )
+from tests.learning.keyboard.support import create_task
 
 
 @pytest.mark.parametrize(
@@ -27,7 +30,7 @@ from tallynet.learning.keyboard.tokens import (
     ],
 )
 def test_each_word_has_one_spelling(line, expected_words):
-    assert split_words(line) == expected_words
+    assert split_words(line) == WORD_TOKENIZER.split_line(line) == expected_words
 
 
 def test_context_ends_at_the_start_of_its_message():
@@ -37,8 +40,35 @@ def test_context_ends_at_the_start_of_its_message():
     assert contexts.tolist() == [[-1, -1, 1], [-1, 1, 2], [3, 4, 5], [-1, -1, 1], [-1, 1, 3]]
 
 
-@pytest.mark.parametrize(("size", "held_out_count"), [(999, 0), (1000, 100), (50_000, 2000)])
+@pytest.mark.parametrize(("size", "held_out_count"), [(900, 0), (1000, 100), (50_000, 2000)])
 def test_the_newest_tenth_is_held_out(size, held_out_count):
     training, held_out = split_held_out(tokens := np.arange(1, size + 1))
     assert [*training, *held_out[1:]] == tokens.tolist()
     assert len(training) == size - held_out_count
+
+
+def test_growing_text_never_holds_out_a_token_that_was_learned():
+    sizes = [len(split_held_out(np.arange(size))[0]) for size in range(1, 1200)]
+    assert sizes == sorted(sizes)
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_words"),
+    [
+        ("\u2764 \u2764\ufe0f \u2764\ufe0f\ufe0f \u2764\ufe0e", ["\u2764\ufe0f"] * 4),
+        ("😂\ufe0f😂\u200d", ["😂"] * 2),
+        ("way\u203c\ufe0f \u2049", ["way", "\u203c\ufe0f", "\u2049\ufe0f"]),
+        ("a\u2139\ufe0fb 🈵", ["a", "\u2139\ufe0f", "b", "🈵"]),
+        ("\u270c\ufe0f🏽 \u270c🏽", ["\u270c🏽"] * 2),
+        ("\u2764\u200d🔥 🏳\u200d🌈", ["\u2764\ufe0f\u200d🔥", "🏳\ufe0f\u200d🌈"]),
+        ("#\u20e3 top1\ufe0f\u20e3", ["#\ufe0f\u20e3", "top", "1\ufe0f\u20e3"]),
+        ("Jetwing™ ® ©\ufe0f", ["jetwing", "©\ufe0f"]),
+    ],
+)
+def test_each_emoji_is_one_word_with_one_spelling(line, expected_words):
+    assert WORD_TOKENIZER.split_line(line) == expected_words
+
+
+def test_stored_task_keeps_its_tokenizer(tmp_path):
+    create_task(tmp_path, tokenizer=Tokenizer("words", split_words)).write_file(tmp_path / "task")
+    assert read_task(tmp_path / "task").tokenizer.split_line("\u2764 \u203c") == ["\u2764"]

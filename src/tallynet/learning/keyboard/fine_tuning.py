@@ -1,12 +1,13 @@
 """A keyboard that trains its base on the private text, and can merge its embedding in a bridge."""
 
 import abc
+import hashlib
 from pathlib import Path
 
 import numpy as np
 
 from tallynet.learning.bridge import Architecture
-from tallynet.learning.keyboard.learner import Keyboard, PrivateText
+from tallynet.learning.keyboard.learner import Keyboard, PrivateText, _Model
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import mask_private_words
 from tallynet.learning.learner import Array, State
@@ -42,6 +43,11 @@ class FineTuningKeyboard(Keyboard, abc.ABC):
         super().set_state(state)
         self.merged_changes = np.array(state.get(_CHANGES_NAME, self.merged_changes))
         self._merged_weights = None
+        # Format 1 stores only the newest merges, which belong to a model of the newest labels.
+        is_newest = self.label_round >= self._log.rounds.max(initial=1)
+        if self.task.bridge and is_newest and not self._models[0].training_inputs:
+            inputs = {_CHANGES_NAME: self.merged_changes.copy()}
+            self._models[0] = self._models[0]._replace(training_inputs=inputs)
 
     def describe_architecture(self) -> Architecture:
         return describe_embedding(self._initial_weights)
@@ -64,19 +70,56 @@ class FineTuningKeyboard(Keyboard, abc.ABC):
         super()._set_text(text)
         self._local_weights = self._merged_weights = None
 
+    def _train_model(self, label_round: int) -> _Model:
+        if label_round == 0 or not self.merged_changes.any():
+            weights, inputs = self._train_local_weights(), self._describe_training_text()
+        else:
+            weights = self._train_weights()
+            inputs = {**self._describe_training_text(), _CHANGES_NAME: self.merged_changes.copy()}
+        return _Model(label_round, weights, training_inputs=inputs)
+
+    def _remove_held_out_text(self, model: _Model) -> _Model:
+        inputs = model.training_inputs
+        prefix = self._describe_training_text(int(inputs.get("token_count", 0)))
+        if not model.weights or prefix["digest"] == inputs.get("digest"):
+            return model
+        weights = self._train_local_weights()
+        if _CHANGES_NAME in inputs:
+            weights = self._fine_tune(self._get_shared_weights(inputs[_CHANGES_NAME]))
+        inputs = {**inputs, **self._describe_training_text()}
+        return model._replace(weights=weights, training_inputs=inputs)
+
+    def _describe_training_text(self, token_count: int | None = None) -> State:
+        """Identify the first `token_count` tokens of the training text; by default all."""
+        classes = mask_private_words(
+            self._text.training.tokens[:token_count], self.task.class_count
+        )
+        digest = hashlib.sha256(classes.astype("<i4").tobytes()).hexdigest()
+        return {"token_count": np.array(len(classes)), "digest": np.array(digest)}
+
+    def _get_current_changes(self) -> Array | None:
+        """Return the merges that the current model has, which may not be the newest ones."""
+        return self._models[0].training_inputs.get(_CHANGES_NAME) if self._models else None
+
     def _train_local_weights(self) -> State:
+        """Return the weights of a base that has learned from the private text alone."""
         self._local_weights = self._local_weights or self._fine_tune(self._initial_weights)
         return self._local_weights
 
     def _train_weights(self) -> State:
+        """Return the weights of the next model."""
         if not self.merged_changes.any():
             return self._train_local_weights()
-        self._merged_weights = self._merged_weights or self._fine_tune(self._get_shared_weights())
+        self._merged_weights = self._merged_weights or self._fine_tune(
+            self._get_shared_weights(self.merged_changes)
+        )
         return self._merged_weights
 
-    def _get_shared_weights(self) -> State:
+    def _get_shared_weights(self, changes: Array | None) -> State:
         weights = self._initial_weights
-        return {**weights, "embedding": weights["embedding"] + self.merged_changes}
+        if changes is None:
+            return weights
+        return {**weights, "embedding": weights["embedding"] + changes}
 
     def _get_training_classes(self) -> Array:
         tokens = self._text.training.tokens[-MAXIMUM_FINE_TUNING_TOKEN_COUNT:]

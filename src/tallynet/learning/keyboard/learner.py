@@ -15,6 +15,7 @@ from tallynet.learning.keyboard.predictor import (
     LanguageModel,
     Predictor,
     Scores,
+    TruncatedModel,
     WordFrequencies,
 )
 from tallynet.learning.keyboard.task import KeyboardTask
@@ -23,6 +24,7 @@ from tallynet.learning.keyboard.tokens import (
     encode_lines,
     remove_empty_messages,
     split_held_out,
+    split_tokens,
 )
 from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
@@ -30,12 +32,13 @@ from tallynet.learning.sparse_counts import WORD_MASK
 from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
+_NO_WEIGHTS: State = {}
 
 
 class Metrics(NamedTuple):
     top_1: float
     top_3: float
-    perplexity: float
+    perplexity: float  # of the words that are in the vocabulary or in the private text
     word_count: int
 
     @classmethod
@@ -43,7 +46,8 @@ class Metrics(NamedTuple):
         if len(scores.ranks) == 0:
             return cls(math.nan, math.nan, math.nan, 0)
         top_1, top_3 = (float(np.mean(scores.ranks < count)) for count in (1, 3))
-        return cls(top_1, top_3, math.exp(scores.losses.mean()), len(scores.ranks))
+        perplexity = math.exp(scores.losses.mean()) if len(scores.losses) else math.nan
+        return cls(top_1, top_3, perplexity, len(scores.ranks))
 
 
 class Comparison(NamedTuple):
@@ -57,6 +61,7 @@ class _Model(NamedTuple):
     offsets: Array = np.zeros(len(TABLE_KEYS))
     # The last round whose elected words it suggests. They have no effect on the perplexity.
     spelling_round: int = 0
+    training_inputs: State = _NO_WEIGHTS  # what `weights` were trained from
 
 
 class PrivateText:
@@ -87,7 +92,7 @@ class Keyboard:
         self, task: KeyboardTask, text_path: str | Path, language_model: LanguageModel | None = None
     ) -> None:
         self.task = task
-        self._language_model = language_model
+        self._language_model = language_model and TruncatedModel(language_model, task.class_count)
         self._log = LabelLog()
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
@@ -113,12 +118,12 @@ class Keyboard:
             previous = results[-1]
         last_round = previous.round if previous else 0
         self._watcher.reload_text()
-        candidate = _Model(last_round, self._train_weights(), spelling_round=last_round)
-        baseline = _Model(0, self._train_local_weights())
-        options = list(map(self._assess_model, (candidate, self._get_current_model(), baseline)))
+        candidate = self._train_model(last_round)._replace(spelling_round=last_round)
+        stored = self._get_current_model()
+        options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
         (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
-        earlier_models = self._models[1:] if best is current else [current]
+        earlier_models = self._models[1:] if best is current else [stored]
         self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
             (model, metrics)
@@ -139,6 +144,7 @@ class Keyboard:
             state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
             state[f"model{index}.offsets"] = model.offsets
             state |= _add_prefix(f"model{index}.weights.", model.weights)
+            state |= _add_prefix(f"model{index}.training_inputs.", model.training_inputs)
         return state
 
     def set_state(self, state: State) -> None:
@@ -151,6 +157,7 @@ class Keyboard:
                 _select_prefix("weights.", part) or _NO_WEIGHTS,
                 part["offsets"],
                 int(part.get("spelling_round", part["label_round"] if index else newest_round)),
+                _select_prefix("training_inputs.", part),
             )
             for index in (0, 1)
             if (part := _select_prefix(f"model{index}.", state))
@@ -162,7 +169,7 @@ class Keyboard:
         """Yield the likeliest next words of each message that start with `prefix`, best first."""
         self._watcher.reload_text()
         predictor = self._create_predictor(self._get_current_model(), self._text.whole)
-        candidates = np.flatnonzero([word.startswith(prefix) for word in predictor.words])
+        candidates = np.flatnonzero(self.task.tokenizer.match_prefix(predictor.words, prefix))
         tokens = encode_lines([*messages, ""], self.task.tokenizer, predictor.words).tokens
         positions = np.flatnonzero(tokens == START_CLASS)[1:]
         for start in range(0, len(positions), _CONTEXT_BATCH_SIZE):
@@ -179,22 +186,18 @@ class Keyboard:
                 return self._assess_model(model)[1]
             predictor = self._create_predictor(model, self._text.whole)
             test = encode_lines(read_lines([test_path]), self.task.tokenizer, predictor.words)
-            return Metrics.from_scores(predictor.score_text(test.tokens))
+            return Metrics.from_scores(predictor.score_text(test.tokens, omits_new_words=True))
 
-        baselines = [
-            self._assess_model(_Model(0, weights))
-            for weights in (self._train_local_weights(), _NO_WEIGHTS)
-        ]
-        baseline = min(baselines, key=lambda assessment: assessment[1].perplexity)[0]
+        baseline = self._assess_baseline()[0]
         return Comparison(measure_model(baseline), measure_model(self._get_current_model()))
 
-    def _train_local_weights(self) -> State:
-        """Return the weights of a base that has learned from the private text alone."""
-        return _NO_WEIGHTS
+    def _train_model(self, label_round: int) -> _Model:
+        """Return a model with the labels and the merges so far, or with none for round 0."""
+        return _Model(label_round, _NO_WEIGHTS)
 
-    def _train_weights(self) -> State:
-        """Return the weights of the next model."""
-        return self._train_local_weights()
+    def _remove_held_out_text(self, model: _Model) -> _Model:
+        """Return `model`, trained again if its weights may have learned the held-out text."""
+        return model
 
     def _create_base(self, weights: State) -> LanguageModel:
         return self._language_model or WordFrequencies(self.task)
@@ -202,18 +205,32 @@ class Keyboard:
     def _get_current_model(self) -> _Model:
         if self._models:
             return self._models[0]
-        return self._assess_model(_Model(0, self._train_local_weights()))[0]
+        return self._assess_baseline()[0]
+
+    def _assess_baseline(self) -> tuple[_Model, Metrics]:
+        """Return the best model that needs no network: with the trained base, or counts alone."""
+        options = map(self._assess_model, (self._train_model(0), _Model(0, _NO_WEIGHTS)))
+        return min(options, key=lambda option: option[1].perplexity)
 
     def _assess_model(self, model: _Model) -> tuple[_Model, Metrics]:
         """Return `model` with offsets that fit the held-out text, and its metrics on that text."""
+        model = self._remove_held_out_text(model)
         for known, metrics in self._assessments:
             is_same_round = known.label_round == model.label_round
             has_same_words = known.spelling_round == model.spelling_round
             if is_same_round and has_same_words and known.weights is model.weights:
                 return known, metrics
-        predictor = self._create_predictor(model, self._text.training)
-        predictor.fit_offsets(self._text.held_out)
-        metrics = Metrics.from_scores(predictor.score_text(self._text.held_out))
+        predictor, held_out = (
+            self._create_predictor(model, self._text.training),
+            self._text.held_out,
+        )
+        # Each half is scored with offsets that were fitted to the other.
+        halves, scores = split_tokens(held_out, len(held_out) // 2), []
+        for fitted_half, scored_half in (halves, halves[::-1]):
+            predictor.fit_offsets(fitted_half)
+            scores.append(predictor.score_text(scored_half, omits_new_words=True))
+        metrics = Metrics.from_scores(Scores(*map(np.concatenate, zip(*scores, strict=True))))
+        predictor.fit_offsets(held_out)
         self._assessments.append((model._replace(offsets=predictor.offsets), metrics))
         return self._assessments[-1]
 
@@ -228,9 +245,6 @@ class Keyboard:
     def _set_text(self, text: PrivateText) -> None:
         self._text = text
         self._assessments = []
-
-
-_NO_WEIGHTS: State = {}
 
 
 def _add_prefix(prefix: str, state: State) -> dict[str, Array]:

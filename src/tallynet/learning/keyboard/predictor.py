@@ -63,6 +63,23 @@ class WordFrequencies:
         return np.broadcast_to(self.probabilities, (len(positions), len(self.probabilities)))
 
 
+class TruncatedModel:
+    """Drops the columns beyond the classes, with which many language models pad their logits."""
+
+    def __init__(self, model: LanguageModel, class_count: int) -> None:
+        self._model, self._class_count = model, class_count
+
+    def compute_probabilities(self, tokens: Array, positions: Array) -> Array:
+        rows = self._model.compute_probabilities(tokens, positions)
+        if rows.shape[1] < self._class_count:
+            raise ValueError(
+                f"the language model has {rows.shape[1] - len(MARKERS)} tokens; "
+                f"the task's vocabulary has {self._class_count - len(MARKERS)}"
+            )
+        rows = rows[:, : self._class_count]
+        return np.asarray(rows / rows.sum(axis=1, keepdims=True).clip(min=1e-30))
+
+
 class Scores(NamedTuple):
     """One value for each word of a text."""
 
@@ -128,24 +145,33 @@ class Predictor:
 
     def iterate_probabilities(self, tokens: Array, positions: Array) -> Iterator[Array]:
         """Yield, for each of `positions`, the probability of each of `words`; 0 for a marker."""
-        for _, probabilities in self._iterate_batches(tokens, positions):
+        for _, probabilities, _ in self._iterate_batches(tokens, positions):
             yield from probabilities
 
-    def score_text(self, tokens: Array) -> Scores:
+    def score_text(self, tokens: Array, *, omits_new_words: bool = False) -> Scores:
+        """A word is new if it is neither in the vocabulary nor in the private text.
+
+        With `omits_new_words`, only the other words have a loss, given that the word is not new.
+        """
         positions = find_word_positions(tokens)
         targets = tokens[positions]
         classes = mask_private_words(targets, self._class_count)
         ranks, base_probabilities = np.empty(len(targets), np.int64), np.empty(len(targets))
-        start = 0
-        for base, probabilities in self._iterate_batches(tokens, positions):
+        new_probabilities, start = np.empty(len(targets)), 0
+        for base, probabilities, unknown in self._iterate_batches(tokens, positions):
             batch, rows = slice(start, start := start + len(base)), np.arange(len(base))
             base_probabilities[batch] = base[rows, classes[batch]]
+            new_probabilities[batch] = unknown * self._new_share
             columns = mask_private_words(targets[batch], len(self.words))
             ranks[batch] = _rank_targets(probabilities, columns)
         evidence = self.collect_evidence(tokens)
         weights = compute_weights(evidence, self.coefficients, self.offsets)
         base_probabilities *= self._get_unknown_factors(targets)
-        return Scores(ranks, -np.log(interpolate_shares(base_probabilities, evidence, weights)[-1]))
+        losses = -np.log(interpolate_shares(base_probabilities, evidence, weights)[-1])
+        if omits_new_words:
+            is_known = (classes != UNKNOWN_CLASS) | self._is_own_word.take(targets, mode="clip")
+            losses = _condition_losses(losses, new_probabilities)[is_known]
+        return Scores(ranks, losses)
 
     def fit_offsets(self, tokens: Array) -> None:
         """Maximize the posterior of `offsets` on `tokens`, which no table may have counted."""
@@ -200,8 +226,10 @@ class Predictor:
         has_context = np.array([self.tables[key].totals[rows[key]] > 0 for key in TABLE_KEYS])
         return rows, features[[order for _, order in TABLE_KEYS]], has_context
 
-    def _iterate_batches(self, tokens: Array, positions: Array) -> Iterator[tuple[Array, Array]]:
-        """Yield the probabilities of the base and of the mixture."""
+    def _iterate_batches(
+        self, tokens: Array, positions: Array
+    ) -> Iterator[tuple[Array, Array, Array]]:
+        """Yield the probabilities of the base, of the mixture, and of its `UNKNOWN_CLASS`."""
         rows, features, has_context = self._look_up_contexts(tokens, positions)
         evidence = Evidence(features, has_context, np.empty(0))
         weights = compute_weights(evidence, self.coefficients, self.offsets)
@@ -219,14 +247,20 @@ class Predictor:
                 indices, entries = table.list_entries(batch_rows)
                 cells = indices * width + table.words[entries]
                 np.add.at(mixed.reshape(-1), cells, self._shares[key][entries] * mass[indices])
-            mixed[:, self._class_count :] += mixed[:, UNKNOWN_CLASS, None] * self._unknown_shares
+            # Elected words must be suggested also if the base has no unknown word.
+            unknown = mixed[:, UNKNOWN_CLASS].clip(min=1e-20)
+            mixed[:, self._class_count :] += unknown[:, None] * self._unknown_shares
             mixed[:, : len(MARKERS)] = 0
-            yield base, mixed
+            yield base, mixed, unknown
 
 
-def score_base(base: LanguageModel, classes: Array) -> Scores:
-    """Score a model without any table. `UNKNOWN_CLASS` has a loss, but is never suggested."""
+def score_base(base: LanguageModel, classes: Array, *, omits_new_words: bool = False) -> Scores:
+    """Score a model without any table. `UNKNOWN_CLASS` has a loss, but is never suggested.
+
+    With `omits_new_words`, only the other classes have a loss, given that the class is known.
+    """
     positions = find_word_positions(classes)
+    new_probabilities = np.empty(len(positions))
     ranks, probabilities = np.empty(len(positions), np.int64), np.empty(len(positions))
     for start in range(0, len(positions), BATCH_SIZE):
         batch = slice(start, start + BATCH_SIZE)
@@ -235,8 +269,17 @@ def score_base(base: LanguageModel, classes: Array) -> Scores:
             classes[positions[batch]],
         )
         probabilities[batch] = rows[np.arange(len(rows)), targets]
+        new_probabilities[batch] = rows[:, UNKNOWN_CLASS]
         ranks[batch] = _rank_targets(rows, targets)
-    return Scores(ranks, -np.log(probabilities.clip(min=1e-30)))
+    losses = -np.log(probabilities.clip(min=1e-30))
+    if omits_new_words:
+        losses = _condition_losses(losses, new_probabilities)[classes[positions] != UNKNOWN_CLASS]
+    return Scores(ranks, losses)
+
+
+def _condition_losses(losses: Array, new_probabilities: Array) -> Array:
+    """The probability of a new word changes no suggestion, so it must not change a comparison."""
+    return np.asarray(losses + np.log((1 - new_probabilities).clip(min=1e-7))).clip(min=0)
 
 
 def _rank_targets(probabilities: Array, targets: Array) -> list[int]:

@@ -23,6 +23,9 @@ from tallynet.learning.keyboard.predictor import LanguageModel, score_base
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import mask_private_words
 from tallynet.learning.learner import State
+from tallynet.learning.text import MARKERS
+
+_MARKER_LOGIT = -10_000.0  # finite also in float16
 
 
 def create_network_bridge(weights: State, **options: int) -> Bridge:
@@ -53,12 +56,13 @@ class PretrainedKeyboard(FineTuningKeyboard):
         """Train a network that needs no table on the current model's labels, then on the text."""
         labels = self._log.select_labels(self.label_round)
         local = distilled = self._train_local_weights()
-        if len(labels.words):
-            shared = distill_labels(self.task, self._get_shared_weights(), labels, report_progress)
-            distilled = self._fine_tune(shared)
+        changes = self._get_current_changes()
+        if len(labels.words) or changes is not None:
+            shared = self._get_shared_weights(changes)
+            distilled = self._fine_tune(distill_labels(self.task, shared, labels, report_progress))
         held_out = mask_private_words(self._text.held_out, self.task.class_count)
         local_metrics, metrics = (
-            Metrics.from_scores(score_base(NetworkModel(weights), held_out))
+            Metrics.from_scores(score_base(NetworkModel(weights), held_out, omits_new_words=True))
             for weights in (local, distilled)
         )
         weights = local if metrics.perplexity > local_metrics.perplexity else distilled
@@ -71,6 +75,14 @@ class PretrainedKeyboard(FineTuningKeyboard):
         return fine_tune_weights(weights, self._get_training_classes())
 
 
+class _SuggestionNetwork(WordNetwork):
+    """The markers are never suggested, so they get logits below those of every word."""
+
+    def forward(self, contexts: torch.Tensor) -> torch.Tensor:
+        logits = super().forward(contexts)[:, len(MARKERS) :]
+        return torch.nn.functional.pad(logits, (len(MARKERS), 0), value=_MARKER_LOGIT)
+
+
 def export_onnx(task: KeyboardTask, weights: State) -> bytes:
     """Return a model from `contexts` (int64, batch by `CONTEXT_LENGTH`) to `logits`.
 
@@ -79,7 +91,7 @@ def export_onnx(task: KeyboardTask, weights: State) -> bytes:
     logging.getLogger("torch.onnx").setLevel(logging.ERROR)  # it warns that torchvision is missing
     with warnings.catch_warnings(action="ignore", category=FutureWarning):
         program = torch.onnx.export(
-            WordNetwork.from_weights(weights).eval(),
+            _SuggestionNetwork.from_weights(weights).eval(),
             (torch.ones(2, CONTEXT_LENGTH, dtype=torch.int64),),
             input_names=["contexts"],
             output_names=["logits"],

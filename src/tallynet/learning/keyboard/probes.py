@@ -67,7 +67,7 @@ class Probes:
 
     def decode_labels(self, labels: Array, exponents: Array) -> Labels:
         """Ignore a label that is not of these probes, or that its probe does not accept."""
-        probes = np.flatnonzero(labels != ABSTAIN)
+        probes = np.flatnonzero(labels != ABSTAIN).astype(np.int64)  # also on 32-bit platforms
         cells = probes * self._class_count + labels[probes]
         indices = self._first_cells.searchsorted(cells, "right") - 1
         words = ((cells - self._first_cells[indices]) % self._class_count).astype(np.int32)

@@ -26,7 +26,9 @@ SIZE_EXPONENT = 0.8
 ORDER_DISCOUNTS = np.array([0, 0.0, 0.87, 0.97])
 REFERENCE_WORD_COUNT = 1_000_000
 # By the count exponent of the label that a context ends with.
-EXTENSION_SIZES = np.array([2, 8, *(PROBE_SIZE * n for n in (1, 2, 4, 7, 13, 22, 38, 66, 116))])
+EXTENSION_SIZES = np.array(
+    [2, 8, *(PROBE_SIZE * n for n in (1, 2, 4, 7, 13, 22, 38, 66, 116))], np.int64
+)
 # With fewer classes, a part of a probe would accept too few words.
 MINIMUM_SHARED_CLASS_COUNT = 4_000
 

@@ -21,6 +21,7 @@ from tallynet.learning.keyboard.schedule import (
 )
 from tallynet.learning.keyboard.spelling import Spelling
 from tallynet.learning.keyboard.tokens import (
+    FIRST_WORD_TOKENIZER,
     WORD_TOKENIZER,
     Tokenizer,
     encode_lines,
@@ -90,6 +91,8 @@ class KeyboardTask(BaseTask):
 
     def __init__(self, encoded_content: bytes, tokenizer: Tokenizer) -> None:
         content = self._content = msgspec.msgpack.decode(encoded_content, type=_Content)
+        if tokenizer is WORD_TOKENIZER and content.tokenizer_name == FIRST_WORD_TOKENIZER.name:
+            tokenizer = FIRST_WORD_TOKENIZER
         if content.tokenizer_name != tokenizer.name:
             raise OperatorError(
                 f"the task was built with the tokenizer {content.tokenizer_name!r}; "

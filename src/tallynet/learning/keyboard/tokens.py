@@ -10,6 +10,8 @@ from typing import NamedTuple
 import numpy as np
 import regex
 
+from tallynet.learning.keyboard.emoji import EMOJI_PATTERN, qualify_emoji, remove_selectors
+from tallynet.learning.keyboard.hangul import decompose_hangul
 from tallynet.learning.learner import Array
 from tallynet.learning.text import MARKERS, START_CLASS, UNKNOWN_CLASS
 
@@ -43,10 +45,30 @@ def normalize_text(text: str) -> str:
 
 
 def split_words(line: str) -> list[str]:
-    """Return the normalized words and emoji of `line`, without punctuation."""
+    """The rule of the tasks whose tokenizer is named "words", so it must not change."""
     if line.isascii():
         return _ASCII_WORD_PATTERN.findall(line.lower())
     return _WORD_PATTERN.findall(normalize_text(line))
+
+
+def split_words_and_emoji(line: str) -> list[str]:
+    """Return the normalized words and emoji of `line`, without punctuation."""
+    if line.isascii():
+        return split_words(line)
+    words = []
+    for index, part in enumerate(EMOJI_PATTERN.split(line)):  # NFKC turns some emoji into letters
+        words += [qualify_emoji(part)] if index % 2 else split_words(part.replace("™", " "))
+    return words
+
+
+def compute_prefix_key(text: str) -> str:
+    """Return a string that starts with the key of each state of `text` while it is typed."""
+    if text.isascii():
+        return text.lower()
+    if EMOJI_PATTERN.match(text):
+        return remove_selectors(text)
+    final_sigma, sigma = "\N{GREEK SMALL LETTER FINAL SIGMA}", "\N{GREEK SMALL LETTER SIGMA}"
+    return decompose_hangul(normalize_text(text).replace(final_sigma, sigma))
 
 
 class Tokenizer(NamedTuple):
@@ -54,9 +76,18 @@ class Tokenizer(NamedTuple):
 
     name: str
     split_line: Callable[[str], list[str]]
+    compute_prefix_key: Callable[[str], str] = str
+
+    def match_prefix(self, words: Iterable[str], prefix: str) -> Array:
+        """Return whether each of `words` completes `prefix`."""
+        key = self.compute_prefix_key(prefix)
+        return np.array(
+            [not key or self.compute_prefix_key(word).startswith(key) for word in words]
+        )
 
 
-WORD_TOKENIZER = Tokenizer("words", split_words)
+WORD_TOKENIZER = Tokenizer("words and emoji", split_words_and_emoji, compute_prefix_key)
+FIRST_WORD_TOKENIZER = Tokenizer("words", split_words, compute_prefix_key)  # of stored tasks
 
 
 class Text(NamedTuple):
@@ -109,10 +140,17 @@ def select_padded_contexts(tokens: Array, positions: Array, length: int) -> Arra
 
 
 def split_held_out(tokens: Array) -> tuple[Array, Array]:
-    """Return the messages to learn from, and the newest ones, on which models are compared."""
+    """Return the messages to learn from, and the newest ones, on which models are compared.
+
+    A growing text never holds out a token that was learned, so a short one leaves its end unused.
+    """
     size = min(len(tokens) // HELD_OUT_DIVISOR, MAXIMUM_HELD_OUT_COUNT)
     if len(tokens) < MINIMUM_HELD_OUT_TEXT_COUNT:
-        return tokens, tokens[:0]
-    training, held_out = np.split(tokens, [len(tokens) - size])
-    # The rest of a message that the split cuts is a new message.
-    return training, np.append(np.int32(START_CLASS), held_out)
+        first_size = MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR
+        return tokens[: MINIMUM_HELD_OUT_TEXT_COUNT - first_size], tokens[:0]
+    return split_tokens(tokens, len(tokens) - size)
+
+
+def split_tokens(tokens: Array, position: int) -> tuple[Array, Array]:
+    """The rest of a message that the split cuts is a new message."""
+    return tokens[:position], np.append(np.int32(START_CLASS), tokens[position:])
