@@ -18,7 +18,7 @@ def start_network(members, timing=None, seed=0, chunk_seconds=0.0, **settings):
     """Return a simulation in which every peer is ready. `members` is a count or a list."""
     if isinstance(members, int):
         members = [build_member(index) for index in range(members)]
-    settings = Settings(probe_count=PROBE_COUNT, class_count=5, **settings)
+    settings = Settings(**{"probe_count": PROBE_COUNT, "class_count": 5} | settings)
     genesis = build_genesis(settings, members)
     timing = timing or Timing()
     simulation = Simulation(

@@ -11,6 +11,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.frames import decode_messages, encode_frames
 from tallynet.protocol.messages.relay import RelayChunk
+from tallynet.runtime.framing import MAX_FRAME_BYTES
 from tallynet.simulation.frames import Frame, get_fault_type
 from tallynet.simulation.link import Link
 from tallynet.simulation.node import Environment, Hooks, Node, Process
@@ -46,6 +47,9 @@ class Network:
         self.link_faults = LinkFaults()
         self.cuts: list[Cut] = []
         self.lost_types: set[type] = set()  # every message of these types is lost
+        # By destination: the size above which its packets are dropped, as in an MTU black hole.
+        self.path_mtus: dict[int, int] = {}
+        self.max_frame_bytes = MAX_FRAME_BYTES  # a larger frame closes its connection
         self.message_counts: Counter[int] = Counter()  # by sender
         self._scenario = environment.scenario
         self.attach_hooks(environment.hooks)

@@ -99,6 +99,9 @@ class Transport:
         return socket
 
     def send_frame(self, peer: int, frame: Frame) -> None:
+        if len(frame.data) > self._network.max_frame_bytes:
+            self._network.fail_connection(self.index, peer)
+            return
         socket = self._sockets.get(peer)
         is_stalled = socket is not None and socket.timeout_count > STALLED_TIMEOUT_COUNT
         if is_stalled and self._is_dialable and self.process and self.process.can_dial(peer):
@@ -125,6 +128,11 @@ class Transport:
         if self.is_silent or remote.is_silent:
             return False
         return not (self._network.cuts and self._network.is_cut(self.index, remote.index))
+
+    def _can_deliver(self, remote: "Transport", frame: Frame) -> bool:
+        packet_bytes = min(len(frame.data) + HEADER_BYTES, MAX_PACKET_BYTES)
+        mtu = self._network.path_mtus.get(remote.index, MAX_PACKET_BYTES)
+        return packet_bytes <= mtu and self._can_reach(remote)
 
     def _can_connect(self, remote: "Transport") -> bool:
         return self._can_reach(remote) and remote._can_reach(self)
@@ -261,7 +269,7 @@ class Transport:
         assert other is not None
         if socket.backlog is not None:
             socket.backlog.append(frame)
-        elif not self._can_reach(remote):
+        elif not self._can_deliver(remote, frame):
             socket.backlog = [frame]
             deadline = now + LIMITS.unacknowledged_timeout_seconds
             self._schedule_retransmission(socket, 0, deadline)
@@ -320,10 +328,10 @@ class Transport:
 
     def _retransmit_frames(self, socket: _Socket, count: int, deadline: float) -> None:
         now = self._scheduler.now
+        assert socket.backlog
         if not socket.is_open or now >= deadline - 1e-6:
             self._fail_socket(socket)
-        elif not self._can_reach(socket.peer):
-            assert socket.backlog
+        elif not self._can_deliver(socket.peer, socket.backlog[0]):
             packet_bytes = min(len(socket.backlog[0].data) + HEADER_BYTES, MAX_PACKET_BYTES)
             self._send_lost_packet(RETRANSMISSION, packet_bytes)
             self._schedule_retransmission(socket, count, deadline)

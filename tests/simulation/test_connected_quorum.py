@@ -1,0 +1,76 @@
+"""A round finishes if a quorum is fully connected, whichever links the other peers have."""
+
+import itertools
+from random import Random
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    list_abort_reasons,
+    start_network,
+    submit_votes,
+)
+
+
+def start_mixed_fleet(server_count, peer_count, **settings):
+    members = [build_member(i, accepts_inbound=i < server_count) for i in range(peer_count)]
+    return start_network(members, FIXED_RATES, **settings)
+
+
+def cut_links(simulation, sources, destinations):
+    sides = map(PeerSet.from_indices, (sources, destinations))
+    simulation.network.cuts.append(Cut(*sides))
+
+
+@pytest.mark.xfail(strict=True, reason="hang-4: a voter that reaches few holders has no fallback")
+def test_voter_that_reaches_too_few_holders_is_admitted():
+    simulation = start_mixed_fleet(5, 8, straggler_timeout_seconds=5)
+    kept_links = {(0, 4), (1, 4), (1, 5), (2, 6)}
+    for link in itertools.combinations(range(8), 2):
+        if link[0] < 3 and link not in kept_links:
+            cut_links(simulation, link[:1], link[1:])
+    submit_votes(simulation, range(8))
+    simulation.wait_for_round(1, 160)
+
+
+@pytest.mark.xfail(strict=True, reason="hang-4: the next layout repeats the proposer's view")
+def test_abort_replaces_the_holders_that_are_cut_off_from_their_cell():
+    simulation = start_network(10, FIXED_RATES, holders_per_cell=5, straggler_timeout_seconds=2)
+    proposer = get_status(simulation, 0).proposer
+    (cell,) = (cell for cell in simulation.chain.epoch.layout.cells if proposer not in cell.voters)
+    cut_links(simulation, list(cell.voters)[:3], cell.voters)
+    submit_votes(simulation, range(10))
+    simulation.wait_for_round(1, 160)
+    assert len(list_abort_reasons(simulation)) <= 2
+
+
+@pytest.mark.xfail(strict=True, reason="hang-7: phones do not connect to the spare relay")
+def test_large_proposal_reaches_the_outbound_only_children_of_lost_relays():
+    simulation = start_mixed_fleet(
+        18, 60, probe_count=400, class_count=32_000, relay_chunk_bytes=16
+    )
+    random = Random(2)
+    lost = {*random.sample(range(18), 6), *random.sample(range(18, 60), 17)}
+    survivors = sorted(set(range(60)) - lost)
+    admit_votes(simulation, survivors[::2])
+    simulation.stop_peers(lost)
+    submit_votes(simulation, survivors[1::2])
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, reason="hang-8: a bypass never uses the standby relay")
+def test_proposal_reaches_the_outbound_only_children_of_relays_that_they_cannot_reach():
+    simulation = start_mixed_fleet(24, 60, relay_fanout=3)
+    layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
+    phones = set(range(24, 60))
+    relays = {layout.ranked[layout.get_parent_node(layout.get_node(peer))] for peer in phones}
+    cut_links(simulation, relays - {status.proposer, status.cell_leader}, phones)
+    submit_votes(simulation, range(60))
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
