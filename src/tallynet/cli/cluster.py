@@ -28,7 +28,9 @@ from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_share
+from tallynet.runtime.api.bodies import PeerStatus
 from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()
@@ -214,9 +216,19 @@ def print_status(selection: Cluster, as_json: bool) -> None:
         elif peer.state == "ready" and peer.status and peer.status.first_missing_round:
             round_number = peer.status.first_missing_round
             click.echo(f"Peer {peer.index}: still copying round {round_number}; replace no disk.")
+    _print_lost_rounds([peer.status for peer in status.peers if peer.status])
     state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
     click.echo(status.explanation)
+
+
+def _print_lost_rounds(statuses: list[PeerStatus]) -> None:
+    for subject, numbers in (
+        ("labels", [number for item in statuses for number in item.lost_label_rounds]),
+        ("tallies", [number for item in statuses for number in item.lost_tally_rounds]),
+    ):
+        if ranges := merge_ranges((number, number) for number in numbers):
+            click.echo(f"Lost, since no server has them: the {subject} of {format_ranges(ranges)}.")
 
 
 @cluster.command("stop")

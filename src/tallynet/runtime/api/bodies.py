@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Status
@@ -29,6 +29,9 @@ class PeerStatus(Status, frozen=True):
     intermittent: bool = False  # this peer
     remedy: str = ""  # what an operator can do about `cause`
     key_sequence: int = 0  # of the last key order that the network has applied
+    # The rounds that this peer lacks, and that every server has answered it cannot supply.
+    lost_label_rounds: list[int] = field(default_factory=list)
+    lost_tally_rounds: list[int] = field(default_factory=list)
 
 
 class Acknowledgement(Struct, frozen=True):

@@ -59,13 +59,13 @@ _OPERATIONS = {
     ("get", "/v1/rounds/{round}/labels"): _Operation(
         "Get the final labels, as probe_count little-endian int32 values.",
         {200: BINARY_TYPE},
-        {**_READ_ERRORS, 404: "not_final"},
+        {**_READ_ERRORS, 404: "not_final", 410: "lost"},
         ("timeout",),
     ),
     ("get", "/v1/rounds/{round}/count-exponents"): _Operation(
         "Get floor(log2(votes / minimum_label_votes)) of each label, or -1, as int8 values.",
         {200: BINARY_TYPE},
-        {**_READ_ERRORS, 404: "not_final, no_counts"},
+        {**_READ_ERRORS, 404: "not_final, no_counts", 410: "lost"},
         ("timeout",),
     ),
     ("get", "/v1/rounds/{round}/tally"): _Operation(
@@ -75,7 +75,7 @@ _OPERATIONS = {
             **_READ_ERRORS,
             403: "permission_required",
             404: "not_final",
-            410: "expired",
+            410: "expired, lost",
             503: "catching_up, unavailable",
         },
         ("start", "stop", "permission", "timeout"),

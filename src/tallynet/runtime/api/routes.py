@@ -84,6 +84,7 @@ class Routes:
 
     async def get_status(self, _: Request) -> Response:
         status = self._driver.get_status()
+        lost_label_rounds, lost_tally_rounds = self._requests.list_lost_rounds()
         return build_json_response(
             PeerStatus(
                 **msgspec.structs.asdict(status),
@@ -98,6 +99,8 @@ class Routes:
                 task_digest=self._settings.task_digest,
                 genesis_digest=self._driver.directory.genesis_digest.hex(),
                 storage_error=self._driver.storage_error,
+                lost_label_rounds=lost_label_rounds,
+                lost_tally_rounds=lost_tally_rounds,
             )
         )
 
@@ -158,6 +161,7 @@ class Routes:
             round_number,
             parse_timeout(request),
             lambda: self._requests.read_labels(round_number, time.monotonic()),
+            lambda: self._requests.list_lost_rounds()[0],
         )
         if labels is None:
             message = f"the labels of round {round_number} are being fetched from other peers"
@@ -184,7 +188,10 @@ class Routes:
             return None if tally is None else [tally]
 
         tallies = await self._fetch_final_result(
-            round_number, deadline - time.monotonic(), read_tallies
+            round_number,
+            deadline - time.monotonic(),
+            read_tallies,
+            lambda: self._requests.list_lost_rounds()[1],
         )
         if tallies is None:
             message = (
@@ -282,7 +289,11 @@ class Routes:
         return bool(is_final)
 
     async def _fetch_final_result(
-        self, round_number: int, timeout_seconds: float, read: Callable[[], _Result | None]
+        self,
+        round_number: int,
+        timeout_seconds: float,
+        read: Callable[[], _Result | None],
+        list_lost_rounds: Callable[[], list[int]],
     ) -> _Result | None:
         """Wait until the round is final, then until `read` has its result from other peers."""
         deadline = time.monotonic() + timeout_seconds
@@ -290,9 +301,20 @@ class Routes:
             explanation = explain_status(self._driver.get_status())
             raise ApiError(404, "not_final", f"round {round_number} is not final: {explanation}")
 
+        # A lost round is searched again, because a device may have returned with a copy.
+        loss_time = time.monotonic() + MINIMUM_FETCH_SECONDS
+
         def request_result() -> _Result | None:
             self._driver.schedule_flush()
-            return read()
+            result = read()
+            if (
+                result is None
+                and time.monotonic() >= loss_time
+                and round_number in list_lost_rounds()
+            ):
+                message = f"no server or connected device has this data of round {round_number}"
+                raise ApiError(410, "lost", message)
+            return result
 
         fetch_seconds = max(deadline - time.monotonic(), MINIMUM_FETCH_SECONDS)
         return await self._poll_result(request_result, fetch_seconds, _FETCH_POLL_SECONDS)

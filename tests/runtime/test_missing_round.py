@@ -1,0 +1,99 @@
+"""On real processes, `first_missing_round` is null only when the next disk may be replaced."""
+
+import resource
+import shutil
+import sys
+
+import pytest
+
+from tallynet.protocol.interface import Table
+from tests.cluster.support import wait_until
+from tests.runtime.databases import execute_statement
+from tests.runtime.processes import WAIT, generate_vote, run_round, start_peers
+
+DAMAGE = "checksum = checksum + 1"
+SHORT_FETCH_CODE = "from tallynet.runtime.api import routes; routes.MINIMUM_FETCH_SECONDS = 0.2"
+
+
+def wait_for_shares(peers):
+    wait_until(lambda: all(peer.get_status()["first_missing_round"] is None for peer in peers))
+
+
+def replace_disk(peer):
+    peer.kill()
+    shutil.rmtree(peer.path / "state")
+    start_peers([peer])
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
+def test_peer_that_cannot_write_has_a_missing_round(prepare_network):
+    _, peers = prepare_network(3, straggler_timeout_seconds=1.0)
+    start_peers(peers)
+    run_round(peers, 1)
+    wait_for_shares(peers)
+
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.prlimit(peers[2].process.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    run_round(peers[:2], 2)
+    wait_until(lambda: peers[2].get_status()["storage_error"])
+
+    assert peers[2].get_status()["first_missing_round"] is not None
+
+
+def test_disks_that_are_replaced_after_null_lose_no_round(prepare_network):
+    _, peers = prepare_network(3)
+    start_peers(peers)
+    labels = [run_round(peers, round_number) for round_number in (1, 2, 3)]
+    tally = peers[0].get_resource(f"/v1/rounds/1/tally{WAIT}")
+    for peer in peers:
+        replace_disk(peer)
+        wait_for_shares(peers)
+        peer.kill()  # the share must be on its disk
+        start_peers([peer])
+
+    assert tally.status == 200
+    assert peers[0].get_resource(f"/v1/rounds/1/tally{WAIT}") == tally
+    assert peers[0].get_resource(f"/v1/rounds/2/labels{WAIT}").body == labels[1]
+
+
+def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
+    """Round 16 is stored whole, so no later labels need those of round 15."""
+    _, peers = prepare_network(3)
+    start_peers(peers)
+    for round_number in range(1, 19):
+        run_round(peers, round_number)
+    height = peers[0].get_resource("/v1/rounds/17").parse_json()["height"]
+    wait_for_shares(peers)
+    for peer in peers:
+        peer.process.terminate()
+    for peer in peers:
+        assert peer.wait_for_exit() == 0
+        for condition in (
+            f"kind = {Table.LABELS:d} AND number = 15",
+            f"kind IN ({Table.FRAGMENT:d}, {Table.CLOSED_SET:d}) AND number = {height}",
+        ):
+            execute_statement(peer.path / "state", f"UPDATE entries SET {DAMAGE} WHERE {condition}")
+        peer.start(SHORT_FETCH_CODE)
+    for peer in peers:
+        peer.wait_for_state()
+
+    wait_for_shares(peers)
+    status = peers[0].get_status()
+    assert (status["lost_label_rounds"], status["lost_tally_rounds"]) == ([15], [16, 17])
+    for resource_path in ("15/labels", "16/tally", "17/tally"):
+        assert peers[0].get_resource(f"/v1/rounds/{resource_path}").get_error() == (410, "lost")
+    assert peers[0].get_resource(f"/v1/rounds/18/tally{WAIT}").status == 200
+
+
+def test_status_names_the_cause_of_a_round_below_its_participation_target(prepare_network):
+    _, peers = prepare_network(5, target_participation_percent=100, straggler_timeout_seconds=0.0)
+    start_peers(peers)
+    for peer in peers[:4]:
+        assert peer.put_vote(1, generate_vote(0)).status == 200
+    wait_until(lambda: peers[0].get_status()["progress"]["vote_count"] == 4)
+
+    status = peers[0].get_status()
+    assert (status["cause"], status["target_vote_count"]) == ("waiting_for_votes", 5)
+    assert peers[4].put_vote(1, generate_vote(0)).status == 200
+    record = peers[0].get_resource(f"/v1/rounds/1{WAIT}").parse_json()
+    assert record["participants"] == list(range(5))

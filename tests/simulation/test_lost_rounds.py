@@ -1,0 +1,95 @@
+"""What no server has is reported as lost, and leaves the guard of the other rounds intact."""
+
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.history import LabelsReply
+from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    get_status,
+    list_running_peers,
+    run_round,
+    start_network,
+    start_peers,
+)
+from tests.simulation.test_maintenance import start_servers_and_phones, wipe_without_repair
+
+ROUND_COUNT = 18  # round 16 is stored whole, and the others as deltas
+
+
+def list_lost_rounds(simulation):
+    return simulation.nodes[0].process.peer.requests.list_lost_rounds()
+
+
+def destroy_first_labels(simulation, peers):
+    """Rounds 2 to 15 cannot be decoded without round 1."""
+    for peer in peers:
+        simulation.stop_peers([peer])
+        simulation.nodes[peer].storage.destroy_rows([Key(Table.LABELS, 1)])
+
+
+def start_with_rounds(simulation):
+    for _ in range(ROUND_COUNT):
+        run_round(simulation, list_running_peers(simulation))
+    simulation.scheduler.advance_time(3)
+    return simulation
+
+
+def test_lost_labels_are_reported_and_other_rounds_are_still_guarded():
+    simulation = start_with_rounds(start_network(3, FIXED_RATES, retained_round_count=1))
+    destroy_first_labels(simulation, range(3))
+    start_peers(simulation, range(3))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert list_lost_rounds(simulation)[0] == list(range(1, 16))
+
+    def lose_round_16(_, __, frame):
+        frame[:] = [m for m in frame if not (type(m) is LabelsReply and m.round_number == 16)]
+
+    simulation.hooks.on_send.insert(0, lose_round_16)
+    simulation.wipe_peer(0)
+    start_peers(simulation, [0])
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 0).first_missing_round == 16
+
+    simulation.hooks.on_send.remove(lose_round_16)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert list_lost_rounds(simulation)[0] == list(range(1, 16))
+
+
+def test_labels_are_not_lost_while_a_server_is_silent():
+    simulation = start_with_rounds(start_network(5, FIXED_RATES, retained_round_count=1))
+    simulation.stop_peers([4])
+    destroy_first_labels(simulation, range(4))
+    start_peers(simulation, range(4))
+    simulation.scheduler.advance_time(120)
+    assert get_status(simulation, 0).first_missing_round == 1
+    assert list_lost_rounds(simulation) == ([], [])
+
+    start_peers(simulation, [4])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert list_lost_rounds(simulation)[0] == []
+
+
+def test_lost_labels_return_with_a_phone():
+    simulation = start_with_rounds(start_servers_and_phones(1, 4))
+    simulation.stop_peers([4])
+    destroy_first_labels(simulation, range(4))
+    start_peers(simulation, range(4))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert list_lost_rounds(simulation) == (list(range(1, 16)), list(range(2, 17)))
+
+    start_peers(simulation, [4])
+
+    def is_restored():
+        return list_lost_rounds(simulation) == ([], [])
+
+    simulation.wait_until(is_restored, TIMEOUT_SECONDS, "the return of the labels")
+
+
+def test_lost_tally_is_reported():
+    simulation = start_servers_and_phones(5, 2)
+    run_round(simulation, range(7))
+    wipe_without_repair(simulation, range(4))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    assert list_lost_rounds(simulation) == ([], [1])
