@@ -1,10 +1,13 @@
 """Each command acts on the right peer, and its exit status and its message are true."""
 
+import itertools
 import json
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +25,7 @@ from tests.cli.test_keys import (
     add_key,
     sign_device,
     sign_order,
+    submit_orders,
     work_in_temporary_directory,  # noqa: F401
 )
 from tests.cluster.support import (
@@ -216,3 +220,31 @@ def test_revoking_the_index_of_a_refused_device_removes_no_other(
     run_command(*revoke, "--force")
     run_command(*submit)
     wait_until(lambda: client.get_status().registered_count == 3)
+
+
+def test_submit_names_an_order_that_another_ledger_has_overtaken(
+    create_running_cluster, monkeypatch
+):
+    cluster, sequences = create_running_cluster(1), itertools.count(10**9, 10)
+    clock = SimpleNamespace(time=lambda: next(sequences))
+    monkeypatch.setattr("tallynet.cluster.key_orders.time", clock)
+    key_id = add_key(cluster)
+    submit_orders(cluster)
+    shutil.copytree(cluster.directory, "backup", ignore=shutil.ignore_patterns("peers", "logs"))
+    run_command("keys", "revoke", "backup", key_id, "--output", "unused.json")
+    add_key(cluster, "second")
+    submit_orders(cluster)
+    run_command("keys", "add", "backup", "third", "--output", "orders.json")
+    assert f"skipped order {10**9 + 10}: revocation" in submit_orders(cluster, exit_code=1)
+
+
+def test_hangup_stops_a_peer_between_two_events(create_running_cluster):
+    previous_handler = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # `nohup` would be inherited
+    try:
+        cluster = create_running_cluster(1)
+    finally:
+        signal.signal(signal.SIGHUP, previous_handler)
+    ((_, process),) = find_peer_processes(cluster)
+    process.send_signal(signal.SIGHUP)
+    assert process.wait(HANG_TIMEOUT_SECONDS) == 0
+    assert '"stopped"' in cluster.get_log_path(cluster.peers[0]).read_text()

@@ -13,7 +13,7 @@ from tallynet.cli.options import (
     SECONDS,
 )
 from tallynet.cli.signing import check_output_path, peer_option, wait_for_status
-from tallynet.client import Client
+from tallynet.client import ApiError, Client
 from tallynet.cluster import key_orders
 from tallynet.cluster.key_orders import format_key_id
 from tallynet.cluster.ledger import LEDGER_NAME, read_ledger
@@ -115,6 +115,16 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
         )
     client.submit_key_orders(orders)  # fails if another order has overtaken these
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
+    for order in orders[:-1]:
+        try:
+            client.submit_key_orders([order])  # it has no effect any more
+        except ApiError as error:
+            if error.code != "invalid_signature":
+                raise
+            raise OperatorError(
+                f"the network has skipped {_describe_order(order)}, because an order of another "
+                f"ledger has overtaken it; sign it again, with --peer {peer_directory}"
+            ) from error
 
 
 def _sign_order(directory: Path, output: Path, sign: Callable[[], list[KeyOrder]]) -> None:

@@ -45,7 +45,9 @@ def serve_peer(path: Path) -> None:
 
 async def _serve_until_signal(directory: PeerDirectory) -> None:
     task = asyncio.create_task(serve_until_cancelled(directory))
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
+    # The commands' handler of SIGHUP would raise an exception in the middle of an event.
+    hangup = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
+    for signal_number in (signal.SIGTERM, signal.SIGINT, *hangup):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     with contextlib.suppress(asyncio.CancelledError):
         await task
