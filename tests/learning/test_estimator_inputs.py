@@ -11,6 +11,7 @@ import pytest
 from sklearn.compose import make_column_selector, make_column_transformer
 from sklearn.datasets import load_iris
 from sklearn.linear_model import LogisticRegression
+from sklearn.model_selection import GridSearchCV
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, StandardScaler
 
@@ -85,3 +86,16 @@ def test_example_measures_distances_between_unsigned_features(tmp_path, monkeypa
     with mock.patch("tallynet.learning.TrainingLoop"), mock.patch("tallynet.client.Client"):
         model = runpy.run_path(Path(__file__).parents[2] / "examples/own_model.py")["model"]
     assert model.predict_names(probes).tolist() == ["low", "high"]
+
+
+@pytest.mark.parametrize("names", [[1, 2, 3], ["cat", "bee", "ant"]])
+@pytest.mark.parametrize("is_search", [False, True])
+def test_class_weight_applies_to_the_class_that_it_names(names, is_search):
+    features = np.random.default_rng(0).normal(size=(90, 2)) + np.arange(90)[:, None] % 3
+    targets, weights = np.resize(names, 90), {names[0]: 50, names[1]: 1}
+    estimator = make_pipeline(LogisticRegression(class_weight=None if is_search else weights))
+    if is_search:
+        estimator = GridSearchCV(estimator, {"logisticregression__class_weight": [weights]})
+    learner = SklearnLearner(estimator, features, targets, task=Task(features, class_names=names))
+    expected = estimator.fit(features, targets).predict(features)
+    np.testing.assert_array_equal(learner.predict_names(features), expected.astype(str))

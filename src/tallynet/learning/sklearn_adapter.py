@@ -12,6 +12,7 @@ from tallynet.learning.arrays import get_column_names
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array
+from tallynet.learning.sklearn_parameters import encode_class_parameters
 from tallynet.learning.task import Task
 
 
@@ -32,6 +33,8 @@ class SklearnLearner(FeatureLearner):
         evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
     ) -> None:
         self.estimator = self._template = estimator
+        if task and task.class_names:
+            self._template = encode_class_parameters(estimator, task)
         self._needs_frames = False
         dtypes = getattr(features, "dtypes", ())
         self._column_dtypes = dict(zip(get_column_names(features), dtypes, strict=False))
