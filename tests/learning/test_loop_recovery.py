@@ -197,7 +197,7 @@ def test_exception_of_get_state_is_a_learner_error(path, monkeypatch):
     assert learner.distilled_rounds == [1]
 
 
-@pytest.mark.parametrize("slice_count", [1])
+@pytest.mark.parametrize("slice_count", [1, 64])
 def test_bridge_values_fit_their_budget_as_the_peer_encodes_them(path, slice_count):
     class MatrixLearner(Matrix, RecordingLearner):
         distilled_rounds = ()

@@ -322,7 +322,7 @@ class TrainingLoop:
             return np.full(bridge.probe_count if bridge else 0, ABSTAIN, np.int32)
         previous_labels = self._fetch_labels(round_number - 1).labels if round_number > 1 else None
         status = self._get_ready_status()
-        layout = VoteLayout(task_vote, status.class_count, slice_count=1)
+        layout = VoteLayout(task_vote, status.class_count, status.slice_count)
         with _wrap_learner_errors(self._learner, "get_rows", round_number):
             return bridge.create_vote(self._mergeable, round_number, previous_labels, layout)
 

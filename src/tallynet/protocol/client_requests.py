@@ -95,6 +95,7 @@ class ClientRequests:
             proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
             cell=cell.index if cell else None,
             cell_leader=self._detector.find_unsuspected(leaders),
+            slice_count=epoch.layout.slice_count,
             progress=progress,
             cause=cause,
             conflicting_peers=list(self._conflicts.peers),

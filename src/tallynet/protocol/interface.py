@@ -127,6 +127,7 @@ class Status(Struct, frozen=True):
     proposer: int | None
     cell: int | None
     cell_leader: int | None
+    slice_count: int  # the parts in which a vote of the open attempt is encoded
     conflicting_peers: list[int]  # those that were found to have another chain of decisions
     progress: Progress
     cause: Cause
