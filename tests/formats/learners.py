@@ -8,12 +8,13 @@ from tests.formats.networks import CLASS_COUNT, PROBE_COUNT
 
 PROBES = np.stack([np.arange(PROBE_COUNT) % CLASS_COUNT, np.arange(PROBE_COUNT) % 7], 1) / 8
 FEATURE_LEARNER_NAMES = ("sklearn", "torch")
-# With a soft hyphen, U+0130 and U+02BC, so that the stored tasks pin their tokenizer.
+# With a soft hyphen, U+0130, U+02BC and emoji, so that the stored tasks pin their tokenizer.
 SHARED_TEXT = """see you at noon
 good morning to you all
 the co\u00adoperative opens at nine
 \u0130stanbul is far from here
 we don\u02bct know yet
+no way \u203c\ufe0f \u2764
 """
 # The model and the private text of each peer. Those of peers 0 and 1 lack the shared messages.
 TEXT_LEARNERS = {
@@ -24,6 +25,7 @@ TEXT_LEARNERS = {
     4: ("neural", SHARED_TEXT * 5),
 }
 CONTEXTS = ("you at", "good morning", "the co\u00adoperative", "\u0130stanbul is", "we don\u02bct")
+CONTEXTS += ("no way", "no way \u203c")  # from version 4 on
 
 
 def create_feature_task():
@@ -57,6 +59,6 @@ def list_learner_options(directory, task_name, index):
     ]
 
 
-def predict_words(directory, task_name, index):
+def predict_words(directory, task_name, index, contexts=CONTEXTS):
     options = list_learner_options(directory, task_name, index)
-    return [run_command("learn", "predict", *options, "--top=1", text).strip() for text in CONTEXTS]
+    return [run_command("learn", "predict", *options, "--top=1", text).strip() for text in contexts]

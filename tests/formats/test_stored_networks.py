@@ -110,7 +110,8 @@ def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
 def test_text_checkpoints_predict_the_same_words(answers, tmp_path):
     for task_name, predictions in answers["text"]["predictions"].items():
         for index in (0, 1, 2):
-            actual_words = learners.predict_words(tmp_path / "learners", task_name, index)
+            contexts = learners.CONTEXTS[: len(predictions[index])]
+            actual_words = learners.predict_words(tmp_path / "learners", task_name, index, contexts)
             assert actual_words == predictions[index], (task_name, index)
 
 

@@ -220,3 +220,15 @@ def test_bridge_values_fit_their_budget_as_the_peer_encodes_them(path, slice_cou
     vote[5000:] = -1
     byte_count -= sum(map(len, codec.encode_slices(vote, slice_count)))
     assert 3600 < byte_count <= 4000
+
+
+def test_late_learner_distills_the_rounds_around_one_whose_labels_are_lost(path, caplog):
+    def get_labels(number, timeout):
+        if number == 2:
+            raise api.ApiError(410, "lost", "no server has them")
+        return np.full(2, number, np.int32)
+
+    (peer := InMemoryPeer(3)).get_labels = get_labels
+    TrainingLoop(learner := RecordingLearner(), TASK, peer, path).run_until(3)
+    assert learner.last_labels == {0: 1, 1: 1, 2: -1, 3: -1, 4: 3, 5: 3}
+    assert "round 2 counts as a round without labels" in caplog.text

@@ -355,7 +355,14 @@ class TrainingLoop:
                 exponents = self._client.get_count_exponents(round_number, timeout)
             return RoundLabels(round_number, labels, exponents)
 
-        return self._retry_round_request(round_number, request_labels)
+        try:
+            return self._retry_round_request(round_number, request_labels)
+        except api.ApiError as error:
+            if error.code != "lost":
+                raise
+            _logger.warning("round %d counts as a round without labels: %s", round_number, error)
+            labels = np.full(self._status.probe_count, ABSTAIN, np.int32)
+            return RoundLabels(round_number, labels, labels.astype(np.int8))
 
     def _get_request_timeout(self) -> float:
         return min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)
