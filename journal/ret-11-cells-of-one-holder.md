@@ -21,7 +21,7 @@ One byte in a decision. With a setting of 1 to 3, some networks have fewer, larg
 
 ## Test
 
-`tests/simulation/test_small_cells.py`, `test_round_with_cells_of_one_holder_gets_a_second_copy`, and the stored networks of
+`tests/simulation/test_small_cells.py`, which also runs the maintenance scenario with settings of 1 to 4; `test_round_with_cells_of_one_holder_gets_a_second_copy`, and the stored networks of
 `tests/formats/`. Two tests that need cells of one holder now propose version 0, and are otherwise unchanged.
 
 ## Options

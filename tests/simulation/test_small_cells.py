@@ -2,6 +2,9 @@
 
 import pytest
 
+from tallynet.protocol.genesis import Settings
+from tallynet.simulation.runner import run_scenario
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
@@ -41,3 +44,12 @@ def test_network_with_undersized_cells_keeps_their_layout_and_creates_no_more(mo
     assert list_cell_sizes(simulation, height + 1) == [3, 3]
     for round_number in (1, 2):
         read_tally(simulation, 0, round_number)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_documented_maintenance_loses_nothing_with_small_cells(seed):
+    settings = Settings(probe_count=5, class_count=3, holders_per_cell=1 + seed % 4)
+    genesis = build_genesis(settings, map(build_member, range(3 + seed % 11)))
+    scenario = Scenario(seed=seed, genesis=genesis, is_maintenance=True)
+
+    assert run_scenario(scenario).failure is None

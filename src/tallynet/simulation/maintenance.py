@@ -13,7 +13,8 @@ from tallynet.simulation.violation import ViolationError
 
 _STEP_TIMEOUT_SECONDS = 150.0
 _CONTACT_COUNT = 2  # a simulated device knows only the genesis, so its first peers must stay
-# From this size, a quorum remains with one peer offline, one wiped and all others restarted.
+# From this size of a fleet or cell, a quorum remains with one peer offline, one wiped and
+# all others restarted.
 _MIN_PEER_COUNT_WITH_OFFLINE_VOTER = 7
 _MAX_DISK_COUNT = 8
 
@@ -34,7 +35,8 @@ class Maintenance:
             voter = self._draw_peers(1)[0]
             simulation.clients[voter].submit_vote(simulation.last_final_round + 1)
             simulation.wait_for_answers(_STEP_TIMEOUT_SECONDS)
-            if len(simulation.registered) >= _MIN_PEER_COUNT_WITH_OFFLINE_VOTER:
+            cell_size = simulation.scenario.genesis.settings.holders_per_cell
+            if min(len(simulation.registered), cell_size) >= _MIN_PEER_COUNT_WITH_OFFLINE_VOTER:
                 simulation.stop_peers([voter])
             step()
             self._run_round(expected_voter=voter)
