@@ -17,7 +17,7 @@ from tallynet.errors import OperatorError
 from tallynet.runtime.files import PRIVATE_FILE_MODE
 
 _FIELD = struct.Struct("<qq")  # a value and its bitwise complement
-_RECORD_BYTES = 2 * _FIELD.size
+RECORD_BYTES = 2 * _FIELD.size
 
 
 class CommitRecord(NamedTuple):
@@ -27,7 +27,7 @@ class CommitRecord(NamedTuple):
 
 def read_commit_record(descriptor: int) -> CommitRecord:
     """A field that is absent or damaged is 0."""
-    content = os.pread(descriptor, _RECORD_BYTES, 0).ljust(_RECORD_BYTES, b"\0")
+    content = os.pread(descriptor, RECORD_BYTES, 0).ljust(RECORD_BYTES, b"\0")
     fields = _FIELD.iter_unpack(content)
     return CommitRecord(*(value if value == ~complement else 0 for value, complement in fields))
 

@@ -15,20 +15,29 @@ import contextlib
 import errno
 import hashlib
 import os
+import struct
+import time
 from pathlib import Path
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
-from tallynet.runtime.commit_counter import CommitRecord, read_commit_record, write_commit_record
+from tallynet.runtime.commit_counter import (
+    RECORD_BYTES,
+    CommitRecord,
+    read_commit_record,
+    write_commit_record,
+)
 from tallynet.runtime.database import DATABASE_FORMAT_VERSION, Header, Owner
 from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
 
 WITNESS_NAME = "commits"
-STAMP_NAME = (
-    "stamp"  # in `state/`. It is empty and never written, so only a copy changes its ctime.
-)
+STAMP_NAME = "stamp"  # in `state/`; it is never written, so its ctime stays until it is copied
 BOOT_DIRECTORY = Path("/dev/shm")
 HOST_DIRECTORY = Path("/var/tmp")
+# After the counts, a boot record has the Unix time at which the monotonic clock was 0. That changes
+# if the record outlives its boot, as in a resumed snapshot of the machine once its clock is set.
+_BOOT_TIME = struct.Struct("<d")
+MAX_BOOT_TIME_CHANGE_SECONDS = 2.0
 
 
 def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
@@ -41,7 +50,7 @@ def create_boot_record(peer_path: Path, owner: Owner) -> None:
     """Vouch for the disk of a peer that has never run."""
     if (descriptor := _open_record(BOOT_DIRECTORY, peer_path, owner)) is not None:
         with contextlib.suppress(OSError):
-            write_commit_record(descriptor, CommitRecord())
+            _write_external_record(descriptor, CommitRecord())
         os.close(descriptor)
 
 
@@ -91,7 +100,7 @@ class Witness:
             return DiskOrigin.COPIED
         # A process can end between a commit and its count.
         is_counted = header.commit_count <= volatile.commit_count + 1
-        has_record = self._volatile is not None and os.fstat(self._volatile).st_size > 0
+        has_record = self._volatile is not None and _is_of_this_boot(self._volatile)
         return DiskOrigin.CURRENT if has_record and is_counted else DiskOrigin.UNVERIFIED
 
     def write_record(self, record: CommitRecord) -> None:
@@ -99,7 +108,7 @@ class Witness:
             write_commit_record(self._durable, record)
         for descriptor in self._external:
             try:
-                write_commit_record(descriptor, record)
+                _write_external_record(descriptor, record)
             except OSError:  # its file system is full; an empty record proves nothing
                 with contextlib.suppress(OSError):
                     os.ftruncate(descriptor, 0)
@@ -107,6 +116,21 @@ class Witness:
 
 def _read_record(descriptor: int | None) -> CommitRecord:
     return CommitRecord() if descriptor is None else read_commit_record(descriptor)
+
+
+def _write_external_record(descriptor: int, record: CommitRecord) -> None:
+    write_commit_record(descriptor, record)
+    os.pwrite(descriptor, _BOOT_TIME.pack(_read_boot_time()), RECORD_BYTES)
+
+
+def _is_of_this_boot(descriptor: int) -> bool:
+    content = os.pread(descriptor, _BOOT_TIME.size, RECORD_BYTES).ljust(_BOOT_TIME.size, b"\0")
+    (boot_time,) = _BOOT_TIME.unpack(content)
+    return bool(abs(boot_time - _read_boot_time()) <= MAX_BOOT_TIME_CHANGE_SECONDS)
+
+
+def _read_boot_time() -> float:
+    return time.time() - time.monotonic()
 
 
 def _open_witness_file(peer_path: Path) -> int | None:

@@ -1,0 +1,87 @@
+"""What a peer finds out about its disk at start."""
+
+import contextlib
+import errno
+import os
+import shutil
+import time
+
+import pytest
+
+from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.protocol.genesis import Member
+from tallynet.protocol.interface import WriteBatch
+from tallynet.runtime import witness
+from tallynet.runtime.state_directory import open_storage
+from tests.runtime.databases import OWNER, ROWS, open_database, write_batch
+from tests.runtime.support import run_async
+from tests.runtime.test_mixed_files import STORED_OWNER, STORED_PEER_PATH
+
+SERVER = Member(OWNER.peer, bytes(32), "127.0.0.1", 1)
+
+
+@pytest.fixture
+def peer_path(tmp_path, monkeypatch):
+    for name in ("BOOT_DIRECTORY", "HOST_DIRECTORY"):
+        (tmp_path / name).mkdir()
+        monkeypatch.setattr(witness, name, tmp_path / name)
+    (tmp_path / "peer").mkdir()
+    return tmp_path / "peer"
+
+
+async def run_process(peer_path, commit_count=1):
+    """Return the origin that the process finds."""
+    with open_database(peer_path / "state") as storage:
+        storage.attach_witness(SERVER)
+        for _ in range(commit_count):
+            await write_batch(storage, WriteBatch(ROWS, {}))
+    return storage.origin
+
+
+@run_async
+async def test_disk_is_current_only_within_one_boot(peer_path, monkeypatch):
+    await run_process(peer_path)
+    assert await run_process(peer_path) is DiskOrigin.CURRENT
+    read_time = time.time
+    monkeypatch.setattr(time, "time", lambda: read_time() + 60)  # a snapshot was resumed
+    assert await run_process(peer_path, commit_count=0) is DiskOrigin.UNVERIFIED
+    assert await run_process(peer_path) is DiskOrigin.UNVERIFIED
+    shutil.rmtree(witness.BOOT_DIRECTORY)
+    assert await run_process(peer_path) is DiskOrigin.UNVERIFIED
+
+
+@run_async
+async def test_renamed_directory_is_no_copy_and_a_copy_stays_one_until_a_commit(peer_path):
+    await run_process(peer_path)
+    renamed_path = peer_path.rename(peer_path.with_name("renamed"))
+    assert await run_process(renamed_path) is DiskOrigin.UNVERIFIED
+    copy_path = shutil.copytree(renamed_path, peer_path.with_name("copy"))
+    assert await run_process(copy_path, commit_count=0) is DiskOrigin.COPIED
+    assert await run_process(copy_path) is DiskOrigin.COPIED
+    assert await run_process(copy_path) is DiskOrigin.CURRENT
+
+
+@run_async
+async def test_backup_of_an_earlier_release_is_a_restore(peer_path):
+    shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
+    for expected_origin in (DiskOrigin.UNVERIFIED, DiskOrigin.RESTORED):
+        with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
+            storage.attach_witness(SERVER)
+            await write_batch(storage, WriteBatch(ROWS, {}))
+        assert storage.origin is expected_origin
+        shutil.rmtree(peer_path / "state")
+        shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
+
+
+@run_async
+async def test_peer_starts_if_it_may_write_only_to_its_state(peer_path, monkeypatch):
+    open_file = os.open
+
+    def open_only_in_state(path, flags, *arguments):
+        if flags & os.O_ACCMODE != os.O_RDONLY and "state" not in os.fspath(path).split(os.sep):
+            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+        return open_file(path, flags, *arguments)
+
+    monkeypatch.setattr(os, "open", open_only_in_state)
+    assert [await run_process(peer_path) for _ in range(2)] == [DiskOrigin.UNVERIFIED] * 2
+    assert os.listdir(peer_path) == ["state"]
