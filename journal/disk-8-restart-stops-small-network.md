@@ -17,6 +17,10 @@ The record alone, which was the first idea, lowers the tolerance of rollbacks. A
 original is then started by mistake, and its own host vouches for it. With the names in the chain, the copy counts as fresh only after a
 decision has replaced the original's incarnation.
 
+A snapshot of a machine's memory also restores the record. If its peer was stopped at the time, that used to be a tolerated rollback, although
+the documents excluded it. The record therefore has the boot's Unix time, which changes once the resumed machine's clock is set. A peer that starts
+before that is not safe, like one that was running in the snapshot.
+
 Peers that are ready now report such a stall as `no_quorum` once the round has a vote, with the numbers of restarted and wiped peers.
 
 ## What remains

@@ -18,12 +18,13 @@ that removes the lost peers and names the processes that answered, which are the
 - At first every decision confirmed the processes that it names. Wiped peers then counted again without a `FreshnessReply`, which
   a test of removals rightly did not expect. Only a recovery does so now.
 - A restored chain can predate a key rotation. The first decision then applies the key orders, and the second the removals.
+- A wiped peer copied fragments only once it was `ready`, 6 s after its proof, so wiping the second of two servers in that time lost a tally.
+  It now begins at the proof (`test_wiped_peer_copies_its_fragments_while_it_waits_for_the_next_attempt`).
 - A recovery at a gap in the chain abandons the rows behind the gap. They are discarded, or they would pass for those of the new heights.
 
 ## What remains
 
-A tally is lost with the disks of all its holders: a server's own vote is then on no disk. That is so with one server, and with two that are
-wiped before the first is `ready`. Labels and records come back from the phones. `test_tally_survives_the_disk_of_the_only_server` is expected to fail.
+A tally is lost with the disks of all its holders: a server's own vote is then on no disk. That is so with one server. Labels and records come back from the phones. `test_tally_survives_the_disk_of_the_only_server` is expected to fail.
 A recovery also needs the labels of the last final round on some peer.
 
 ## Cost

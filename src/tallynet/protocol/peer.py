@@ -240,8 +240,9 @@ class Peer:
         self._attempt = self._attempt or self._start_attempt()
         if self._attempt is not None:
             self._attempt.check_timeouts()
-        if self._attempt is not None and self._attempt.is_ready:
+        if self._attempt is not None and self._freshness.has_newest_decision:
             self._repair.check_timeouts()
+        if self._attempt is not None and self._attempt.is_ready:
             self._meter.check_timeouts(self._attempt.is_link_busy)
 
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:

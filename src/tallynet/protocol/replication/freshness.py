@@ -81,6 +81,11 @@ class Freshness:
         return self._get_height() >= self._ready_height
 
     @property
+    def has_newest_decision(self) -> bool:
+        """Like `is_caught_up`, but also while a wiped peer waits for the next height."""
+        return self._get_height() >= self._undecided_height
+
+    @property
     def has_proof(self) -> bool:
         return self._undecided_height < math.inf
 
