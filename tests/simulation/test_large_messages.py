@@ -1,17 +1,33 @@
-"""Data that exceeds the frame limit. The limit is scaled down with the task."""
+"""Data that exceeds the frame limit. The limits are scaled down with the task."""
 
 import pytest
 
-from tallynet.simulation.scenario import build_member
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.messages.tallying import TaskResult
+from tallynet.protocol.services.dispersal import disperser
+from tallynet.protocol.services.tallying import tally_pages
+from tallynet.simulation.runner import run_seed
+from tallynet.simulation.scenario import build_member, generate_scenario
 from tests.simulation.support import FIXED_RATES, TIMEOUT_SECONDS, run_round, start_network
+from tests.simulation.test_seeds import SEEDS
 
 PROBE_COUNT, CLASS_COUNT = 2_000, 32_000
 MAX_FRAME_BYTES = 40_000  # 10 votes
 PEER_COUNT = 50
 
 
-def start_fleet(server_count, **settings):
-    members = [build_member(i, is_intermittent=i >= server_count) for i in range(PEER_COUNT)]
+@pytest.fixture(autouse=True)
+def scale_limits(monkeypatch):
+    monkeypatch.setattr(tally_pages, "MAX_PAGE_ENTRY_COUNT", MAX_FRAME_BYTES // 8)
+    monkeypatch.setattr(disperser, "MAX_MESSAGE_BYTES", MAX_FRAME_BYTES // 8)
+
+
+def start_fleet(server_count, uplink_kbps=0, **settings):
+    members = [
+        build_member(index, uplink_kbps, is_intermittent=index >= server_count)
+        for index in range(PEER_COUNT)
+    ]
     simulation = start_network(
         members, FIXED_RATES, probe_count=PROBE_COUNT, class_count=CLASS_COUNT, **settings
     )
@@ -26,7 +42,6 @@ def run_staggered_round(simulation):
     return run_round(simulation, [PEER_COUNT - 1])
 
 
-@pytest.mark.xfail(strict=True, reason="hang-5: a TaskResult is one frame")
 def test_tally_above_the_frame_limit_is_readable():
     simulation = start_fleet(5)
     run_staggered_round(simulation)
@@ -34,8 +49,42 @@ def test_tally_above_the_frame_limit_is_readable():
     simulation.wait_for_answers(TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-5: a TaskResult is one frame")
 def test_partial_tallies_above_the_frame_limit_are_merged():
     simulation = start_fleet(6, holders_per_cell=3)
     assert len(simulation.chain.epoch.layout.cells) == 2
     assert len(run_staggered_round(simulation).counted) == PEER_COUNT
+
+
+def test_read_continues_with_another_executor_after_the_pages_that_have_arrived():
+    simulation, reader, pages = start_fleet(5), PEER_COUNT - 1, []
+    run_staggered_round(simulation)
+    simulation.hooks.on_receive.append(
+        lambda process, sender, frame: pages.extend(
+            (sender, m.page) for m in frame if type(m) is TaskResult and process.index == reader
+        )
+    )
+    simulation.clients[reader].read_tally(1, range(PROBE_COUNT))
+    simulation.wait_until(lambda: len(pages) > 2, TIMEOUT_SECONDS, "the third page")
+    simulation.stop_peers([pages[0][0]])
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+    assert pages[0][0] != pages[-1][0]
+    assert len({page for _, page in pages}) == len(pages)
+
+
+def test_fragments_that_queue_for_a_holder_are_split_into_messages():
+    simulation, sizes = start_fleet(3, uplink_kbps=600), []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: sizes.extend(
+            len(encode_messages([m])) for m in frame if type(m) is StoreFragments
+        )
+    )
+    assert len(run_round(simulation, range(PEER_COUNT)).counted) == PEER_COUNT
+    assert max(sizes) < MAX_FRAME_BYTES
+
+
+@pytest.mark.parametrize("seed", SEEDS[:12])
+def test_seed_passes_with_a_few_pages_for_each_tally(monkeypatch, seed):
+    probe_count = generate_scenario(seed).genesis.settings.probe_count
+    monkeypatch.setattr(tally_pages, "MAX_PAGE_ENTRY_COUNT", probe_count // 4)
+    assert run_seed(seed).failure is None

@@ -24,6 +24,7 @@ class TaskRequest(TallyMessage, tag=42):
     job_id: Natural  # tells a new read of an old round from a repeat of the last request
     is_substitute_allowed: bool
     permission: TallyPermission | None = None  # of the read that causes the request
+    row_offset: Natural = 0  # the number of rows of `edge` that the sender has received
 
 
 class TaskResult(TallyMessage, tag=43):
@@ -32,6 +33,8 @@ class TaskResult(TallyMessage, tag=43):
     closed_set_checksum: Natural
     payload: bytes  # a partial tally, or labels
     digest: bytes = b""
+    # The start and stop probe of `payload`, if it is one page of a tally; see tally_pages.py.
+    page: tuple[Natural, Natural] | None = None
 
 
 class TaskRefusal(TallyMessage, tag=61):

@@ -5,6 +5,7 @@ whole cell votes at once, votes are batched instead, and standbys get nothing: t
 and the round is too short for a loss to be likely.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -51,6 +52,8 @@ UPLINK_SHARE = 0.88
 PACKET_OVERHEAD_BYTES = 100
 # A connection sends only this much at once. TCP paces the rest of a longer message by itself.
 INITIAL_WINDOW_BYTES = 14_600
+# The queue for a holder grows with the voters. A message ends with the fragment that reaches this.
+MAX_MESSAGE_BYTES = 2**20
 
 
 @dataclass(eq=False)
@@ -83,6 +86,16 @@ def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
         for holder in cell.list_slice_holders(index, absent)
         if holder != cell.holders[index]
     ]
+
+
+def _take_message(queue: _Queue) -> tuple[int, list[tuple[_Dispersal, int]]]:
+    """Remove the fragments of one message. Any others for its holder move to the queue's end."""
+    items = queue.pop(holder := next(iter(queue)))
+    sizes = itertools.accumulate(len(dispersal.fragments[index]) for dispersal, index in items)
+    count = 1 + sum(1 for _ in itertools.takewhile(MAX_MESSAGE_BYTES.__gt__, sizes))
+    if count < len(items):
+        queue[holder] = items[count:]
+    return holder, items[:count]
 
 
 class Disperser:
@@ -290,7 +303,7 @@ class Disperser:
         while (
             queue := self._queue or self._replica_queue
         ) and self._idle_time < now + burst_seconds:
-            items = queue.pop(holder := next(iter(queue)))
+            holder, items = _take_message(queue)
             fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
             message = StoreFragments(self._epoch.height, fragments)
             self._outbox.send_message(holder, message)

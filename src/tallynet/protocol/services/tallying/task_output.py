@@ -83,12 +83,15 @@ def assemble_read(
 def encode_output(
     output: Output, edge: Edge, heights: tuple[int, int], codec: VectorCodec
 ) -> TaskResult:
-    if output.tally is not None:
-        payload = encode_tally(output.tally, codec)
+    page = None
+    if (tally := output.tally) is not None:
+        payload = encode_tally(tally, codec)
+        if (tally.start, tally.stop) != (edge.start, edge.stop):
+            page = (tally.start, tally.stop)
     else:
         payload = b"" if output.labels is None else encode_labels(output.labels, codec, edge.start)
     return TaskResult(
-        *heights, edge, output.voter_count, output.closed_set_checksum, payload, output.digest
+        *heights, edge, output.voter_count, output.closed_set_checksum, payload, output.digest, page
     )
 
 
@@ -103,6 +106,9 @@ def decode_output(
                 return output
             labels = decode_labels(result.payload, codec, start, stop, settings.minimum_label_votes)
             return replace(output, labels=labels)
+        start, stop = result.page or (start, stop)
+        if not result.edge.start <= start < stop <= result.edge.stop:
+            raise RemoteProtocolError(f"page {start}:{stop} is not a part of {result.edge}")
         tally = decode_tally(result.payload, start, stop, result.voter_count, codec)
     except DecodeError as error:
         raise RemoteProtocolError(f"invalid output of {result.edge}: {error}") from error

@@ -13,6 +13,7 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from random import Random
+from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
@@ -26,6 +27,7 @@ from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_close
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.tally_pages import PageBuffer, select_page
 from tallynet.protocol.services.tallying.task_output import (
     Output,
     assemble_read,
@@ -46,6 +48,11 @@ MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
 _Vote = tuple[int, VoteId]  # with its voter
 
 
+class _Subscription(NamedTuple):
+    job_id: int = 0
+    row_offset: int = 0
+
+
 @dataclass(eq=False)
 class _Job:
     task: Task | None  # None for a client's read
@@ -60,7 +67,7 @@ class _Job:
     permission: TallyPermission | None = None
     executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
     refusals: dict[Edge, Refusals] = field(default_factory=dict)
-    subscribers: dict[tuple[int, Edge], int] = field(default_factory=dict)  # with their job ids
+    subscribers: dict[tuple[int, Edge], _Subscription] = field(default_factory=dict)
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
     tally: Tally | None = None  # of `counted_votes`
@@ -92,6 +99,7 @@ class TaskRunner:
         self._jobs: dict[Task | range, _Job] = {}
         self._counting_jobs: list[_Job] = []
         self._waiting_jobs: dict[Edge, list[_Job]] = {}
+        self._buffers: dict[Edge, PageBuffer] = {}  # of the inputs that have begun to arrive
         self._retries = detector.create_retries()
         self._closing_time = -math.inf
         self._is_current = self._epoch.height == self._store.current_height
@@ -148,8 +156,11 @@ class TaskRunner:
         return None if tally is None else tally.select_rows(start, stop)
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
-        job = self._get_job(request.edge.task)
-        job.subscribers[sender, request.edge] = 0 if self._is_current else request.job_id
+        edge, row_offset = request.edge, request.row_offset
+        if edge.start + row_offset >= edge.stop:
+            raise RemoteProtocolError(f"row_offset is {row_offset}; {edge} has no such row")
+        job, job_id = self._get_job(edge.task), 0 if self._is_current else request.job_id
+        job.subscribers[sender, edge] = _Subscription(job_id, row_offset)
         job.is_substitute_allowed = request.is_substitute_allowed
         job.permission = request.permission
         self._demand_job(job, request.unreachable)
@@ -158,9 +169,18 @@ class TaskRunner:
     def handle_result(self, sender: int, result: TaskResult) -> None:
         if result.voter_count > (limit := len(self._epoch.registry.members)):
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; expected 0 to {limit}")
-        if self._find_waiting_jobs(result.edge):
-            kind = self._graph.get_kind(result.edge.task)
-            self._add_input(result.edge, decode_output(result, kind, self._codec, self._settings))
+        if not (jobs := self._find_waiting_jobs(edge := result.edge)):
+            return
+        # A whole output replaces any pages.
+        buffer = (result.page and self._buffers.get(edge)) or PageBuffer(edge)
+        if result.page is not None and result.page[0] != edge.start + buffer.row_count:
+            return
+        page = decode_output(result, self._graph.get_kind(edge.task), self._codec, self._settings)
+        if (output := buffer.add_page(page)) is not None:
+            self._add_input(edge, output)
+        else:
+            self._buffers[edge] = buffer
+            self._send_request(jobs[0], edge, sender)
 
     def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
         for job in self._waiting_jobs.get(refusal.edge, []):
@@ -209,6 +229,8 @@ class TaskRunner:
         for edge, output in job.inputs.items():
             if output is None:
                 self._waiting_jobs[edge].remove(job)
+                if not self._waiting_jobs[edge]:
+                    self._buffers.pop(edge, None)
 
     def _get_owner(self, task: Task) -> int:
         return next(self._graph.iterate_executors(task, self._epoch.height))
@@ -293,8 +315,10 @@ class TaskRunner:
         height, unreachable = self._epoch.height, job.unreachable
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:
             unreachable &= self._epoch.layout.cells[edge.task.group].voters
+        row_offset = self._buffers[edge].row_count if edge in self._buffers else 0
         # A changed request is sent at once.
-        if job.retries.should_transmit((edge, unreachable, job.is_substitute_allowed), executor):
+        key = (edge, unreachable, job.is_substitute_allowed, row_offset)
+        if job.retries.should_transmit(key, executor):
             request = TaskRequest(
                 self._store.current_height,
                 height,
@@ -303,6 +327,7 @@ class TaskRunner:
                 job.job_id,
                 job.is_substitute_allowed,
                 job.permission,
+                row_offset,
             )
             self._outbox.send_message(executor, request)
 
@@ -381,6 +406,7 @@ class TaskRunner:
         return self._waiting_jobs.get(edge, [])
 
     def _add_input(self, edge: Edge, output: Output) -> None:
+        self._buffers.pop(edge, None)
         for job in self._waiting_jobs.pop(edge, []):
             job.inputs[edge] = output
             inputs = {key: item for key, item in job.inputs.items() if item is not None}
@@ -407,7 +433,7 @@ class TaskRunner:
             for consumer, edge in self._graph.list_consumers(job.task):
                 for executor in self._list_recipients(consumer):
                     if job.output is not None:
-                        job.subscribers[executor, edge] = 0
+                        job.subscribers.setdefault((executor, edge), _Subscription())
         self._publish_output(job)
 
     def _list_recipients(self, consumer: Task) -> list[int]:
@@ -423,16 +449,14 @@ class TaskRunner:
         if job.output is None:
             return
         subscribers, job.subscribers = job.subscribers, {}
-        for (peer, edge), job_id in subscribers.items():
+        for (peer, edge), subscription in subscribers.items():
             if peer == self._index:
                 if self._find_waiting_jobs(edge):
                     self._add_input(edge, job.output.select_edge(edge))
             # A request can cross the output in transit, so an early repeat is ignored.
             elif self._retries.should_transmit(
-                (peer, edge, job_id), peer, self._timing.transfer_timeout_seconds
+                (peer, edge, subscription), peer, self._timing.transfer_timeout_seconds
             ):
-                output, heights = (
-                    job.output.select_edge(edge),
-                    (self._store.current_height, self._epoch.height),
-                )
-                self._outbox.send_message(peer, encode_output(output, edge, heights, self._codec))
+                page = select_page(job.output, edge, subscription.row_offset)
+                heights = (self._store.current_height, self._epoch.height)
+                self._outbox.send_message(peer, encode_output(page, edge, heights, self._codec))
