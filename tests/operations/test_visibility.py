@@ -123,7 +123,8 @@ def test_browser_shows_a_stall_and_keeps_updating_selected_text(cluster, url, pa
 
     submit_votes(create_clients(cluster.select_peers([1])), 2)
     expect(page.locator("#votes")).to_contain_text("1 vote 1 short of the quorum of 2")
-    expect(page.locator("#missing")).to_contain_text(f"{COHORTS[0]} 0 of 1 voted 1 yet to vote: 0")
+    expected_text = f"{COHORTS[0]} 0 of 1 voted 1 with no acknowledged vote: 0"
+    expect(page.locator("#missing")).to_contain_text(expected_text)
     submit_votes(create_clients(cluster.select_peers([0])), 2)
     changed_share = np.mean(compute_expected_labels(2, [0, 1]) != FIRST_LABELS)
     expect(page.locator("#round-2")).to_contain_text(f"{changed_share:.1%}")
@@ -156,7 +157,7 @@ def test_page_of_a_large_fleet_is_small_and_fits_a_phone(page):
     page.set_viewport_size({"width": 320, "height": 600})
     page.set_content(re.sub("<(script|link).*", "", content))
     page.add_style_tag(path=Path(dashboard.__file__).with_name("static") / "style.css")
-    expect(page.locator("#missing")).to_contain_text("Not shown, with more votes: 88 cohorts.")
+    expect(page.locator("#missing")).to_contain_text("Not shown, and no worse: 88 cohorts.")
     check_page_width(page)
 
 

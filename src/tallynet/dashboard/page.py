@@ -31,17 +31,22 @@ def render_page(snapshot: Snapshot | None, error: str | None) -> str:
         return _TEMPLATE.render(snapshot=None, error=error)
     status, attendance = snapshot.status, snapshot.attendance
     vote_count, reachable_count = status.progress.vote_count, status.progress.reachable_count
-    if attendance is not None and attendance.is_voting:  # it is newer than the status
+    is_healthy = status.cause in HEALTHY_CAUSES
+    if attendance is not None:  # it is newer than the status
         cohorts = attendance.cohorts.values()
-        vote_count = sum(cohort.vote_count for cohort in cohorts)
-        reachable_count = status.always_on_count - sum(len(c.unreachable) for c in cohorts)
+        if attendance.is_voting:
+            vote_count = sum(cohort.vote_count for cohort in cohorts)
+        if is_healthy:  # otherwise the alert states the count of the status
+            reachable_count = status.always_on_count - sum(len(c.unreachable) for c in cohorts)
+    quorum = status.progress.quorum
+    is_wait_current = (vote_count < quorum) == (status.progress.vote_count < quorum)
     times = {item.record.round: _compute_times(item) for item in snapshot.final_rounds}
     return _TEMPLATE.render(
         snapshot=snapshot,
         error=error,
         age_seconds=time.time() - snapshot.read_time,
-        is_healthy=status.cause in HEALTHY_CAUSES,
-        wait_description=describe_wait(status, snapshot.read_time),
+        is_healthy=is_healthy,
+        wait_description=describe_wait(status, snapshot.read_time) if is_wait_current else "",
         vote_count=vote_count,
         reachable_count=reachable_count,
         missing_cohorts=_list_missing_cohorts(attendance),
@@ -74,16 +79,23 @@ def _compute_times(final_round: FinalRound) -> RoundTimes | None:
 
 def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, CohortAttendance]]:
     """Return the cohorts that lack a vote or a peer, with the lowest share of votes first."""
-    if attendance is None or not attendance.is_voting:
+    if attendance is None:
         return []
     cohorts = [
-        item for item in attendance.cohorts.items() if item[1].not_voted or item[1].unreachable
+        (name, cohort)
+        for name, cohort in attendance.cohorts.items()
+        if cohort.unreachable or (cohort.not_voted and attendance.is_voting)
     ]
-    return sorted(cohorts, key=lambda item: item[1].vote_count / item[1].registered_count)
+    return sorted(cohorts, key=lambda item: _rank_cohort(item[1]))
+
+
+def _rank_cohort(cohort: CohortAttendance) -> tuple[float, float]:
+    peer_count = cohort.registered_count
+    return cohort.vote_count / peer_count, -len(cohort.unreachable) / peer_count
 
 
 def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHistory]:
-    """Return the cohorts of the newest round, with the lowest participation first."""
+    """Return the cohorts of the newest round, by the lower of their newest and their mean share."""
     histories = []
     for name in final_rounds[0].record.cohorts if final_rounds else ():
         shares = {
@@ -92,7 +104,12 @@ def _list_cohort_histories(final_rounds: Sequence[FinalRound]) -> list[CohortHis
             if (cohort := item.record.cohorts.get(name)) is not None
         }
         histories.append(CohortHistory(name, shares, sum(shares.values()) / len(shares)))
-    return sorted(histories, key=lambda history: history.mean_share)
+    return sorted(histories, key=_rank_history)
+
+
+def _rank_history(history: CohortHistory) -> tuple[float, float]:
+    newest_share = next(iter(history.shares.values()))
+    return min(newest_share, history.mean_share), history.mean_share
 
 
 _TEMPLATE = load_template(

@@ -87,6 +87,7 @@ class Attempt:
         height_states: HeightStates,
         bases: UploadBases,
         get_measured_uplink: Callable[[], int],
+        find_unreachable_peers: Callable[[], PeerSet],
         repair: Repair,
         forwarder: FreshnessForwarder,
         delivery_seconds: float,
@@ -100,6 +101,7 @@ class Attempt:
         self._disk = disk
         self._labels = labels
         self._repair = repair
+        self._find_unreachable_peers = find_unreachable_peers
         height = history.height
         store, height_state = height_states.get_store(height), height_states.get_state(height)
         assert height_state is not None  # a peer enters a height only with the last final labels
@@ -445,5 +447,6 @@ class Attempt:
 
     def _handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
         view = self._proposer.supervisor
-        reply = AttendanceReply(request.height, view.is_voting, view.admitted, view.unreachable)
+        unreachable = view.unreachable if view.is_voting else self._find_unreachable_peers()
+        reply = AttendanceReply(request.height, view.is_voting, view.admitted, unreachable)
         self._outbox.send_message(sender, reply)

@@ -1,5 +1,6 @@
 """Says why the open round is not final, from the most local cause to the most general one."""
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Cause
@@ -7,6 +8,7 @@ from tallynet.protocol.records.progress import (
     UNTRUSTED_QUORUM_PREFIX,
     Progress,
     describe_missing_quorum,
+    needs_always_on_votes,
 )
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
@@ -30,7 +32,11 @@ def diagnose_round(
     reachable_count = heartbeats.reachable_count
     decision_quorum = registry.compute_decision_quorum(settings)
     cause: Cause = "waiting_for_votes"
-    if len(registry.acceptors) < registry.compute_target(settings):
+    if len(registry.acceptors) < registry.compute_target(settings) and not (
+        needs_always_on_votes(NO_PEERS, registry, settings)
+        if report is None
+        else report.progress.needs_always_on_votes
+    ):
         cause = "waiting_for_intermittent_peers"
     if is_write_stalled:
         cause, reachable_count = "storage_failing", 0
@@ -60,4 +66,5 @@ def diagnose_round(
     vote_count = 0 if report is None else report.progress.vote_count
     if attempt is not None and attempt.voter.admitted_id is not None:
         vote_count = max(1, vote_count)
-    return cause, Progress(vote_count, registry.compute_quorum(settings), reachable_count, reason)
+    quorum, missing = registry.compute_quorum(settings), tuple(heartbeats.first_unreachable_peers)
+    return cause, Progress(vote_count, quorum, reachable_count, reason, unreachable=missing)

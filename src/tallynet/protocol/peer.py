@@ -452,6 +452,7 @@ class Peer:
             self._height_states,
             self._bases,
             self._meter.get_measured_uplink,
+            self._heartbeats.find_unreachable_peers,
             self._repair,
             self._forwarder,
             delivery_seconds,

@@ -1,7 +1,7 @@
 """What peers tell each other for the operator's sake. No decision depends on it."""
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 
 
@@ -9,13 +9,14 @@ class Heartbeat(Message, tag=90):
     """From the server of `node` in the relay tree to the server of its parent."""
 
     node: Natural
-    subtree_count: Natural  # of reachable peers
+    reachable: PeerSet  # the acceptors, by their positions in the subtree
 
 
 class HeartbeatReply(Message, tag=91):
     node: Natural
     fleet_count: Natural | None  # of reachable peers
     is_voting: bool = False  # whether the sender knows of a vote at its height
+    unreachable: PeerSet = NO_PEERS  # the first of the acceptors, if `fleet_count` is no quorum
 
 
 class AttendanceRequest(AttemptMessage, tag=92):
@@ -23,7 +24,7 @@ class AttendanceRequest(AttemptMessage, tag=92):
 
 
 class AttendanceReply(AttemptMessage, tag=93):
-    """The proposer's view. It knows `unreachable` only while `is_voting`."""
+    """The proposer's view. `unreachable` is from the cells if `is_voting`, else from heartbeats."""
 
     is_voting: bool
     admitted: PeerSet

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.registry import Registry
@@ -23,6 +24,15 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     # second once the round has waited for the participation target.
     estimated_quorum_time: UnixTime | None = None
     quorum_time: UnixTime | None = None
+    # Whether the votes of all intermittent peers would still not complete the round.
+    needs_always_on_votes: bool = False
+    unreachable: tuple[int, ...] = ()  # the lowest indices, while the heartbeats show no quorum
+
+
+def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Settings) -> bool:
+    """Return False in a fleet without intermittent peers."""
+    intermittent = registry.indices - registry.acceptors
+    return bool(intermittent and registry.find_shortfall(admitted | intermittent, settings))
 
 
 def describe_untrusted_quorum(responders: Responders) -> str:

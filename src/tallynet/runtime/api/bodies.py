@@ -97,7 +97,7 @@ class CohortAttendance(Struct, frozen=True, kw_only=True):
 
 
 class Attendance(Struct, frozen=True):
-    """The proposer's view of the open attempt. It lists no peer as unreachable before a vote."""
+    """The proposer's view of the open attempt."""
 
     round: int
     attempt: int

@@ -78,13 +78,12 @@ class FleetRoutes:
                 raise ApiError(503, "unavailable", f"no proposer has answered: {explanation}")
             await self._driver.wait_for_progress(min(remaining, _POLL_SECONDS))
         status = self._driver.get_status()
-        unreachable = reply.unreachable if reply.is_voting else NO_PEERS
         cohorts = {
             name: CohortAttendance(
                 registered_count=len(indices),
                 vote_count=len(indices & reply.admitted),
-                not_voted=list(indices - reply.admitted - unreachable),
-                unreachable=list(indices & unreachable),
+                not_voted=list(indices - reply.admitted - reply.unreachable),
+                unreachable=list(indices & reply.unreachable),
             )
             for name, indices in self._peer.registry.cohorts.items()
         }

@@ -36,12 +36,16 @@ def explain_status(status: Status) -> str:
 def describe_wait(status: PeerStatus, unix_time: float) -> str:
     """Return a sentence on how long an open round still waits for votes, or "" if it is unknown."""
     progress = status.progress
-    if status.cause not in WAITING_CAUSES:
+    if status.cause not in WAITING_CAUSES or progress.needs_always_on_votes:
         return ""
     if progress.estimated_quorum_time is not None:
         if (seconds := progress.estimated_quorum_time - unix_time) >= 0:
             return f"At the recent rate, the quorum is reached in about {format_duration(seconds)}."
         return f"Votes have slowed down: the quorum was expected {format_duration(-seconds)} ago."
+    if status.cause == "waiting_for_intermittent_peers" and (
+        max(progress.vote_count, status.always_on_count) < progress.quorum
+    ):
+        return "Too few votes have arrived recently to estimate when the quorum is reached."
     if progress.quorum_time is not None and (
         progress.quorum <= progress.vote_count < status.target_vote_count
     ):

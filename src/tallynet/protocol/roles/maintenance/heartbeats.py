@@ -1,8 +1,8 @@
 """Heartbeats up the relay tree, which are all that an idle peer sends.
 
 They keep an outbound-only peer connected to its parent, they carry heights, so that whichever side
-is behind finds out, and they count the reachable acceptors: each node reports the sum of its
-subtree, and the replies bring the root's sum back down. See journal/status.md.
+is behind finds out, and they count the reachable acceptors: each node reports those of its
+subtree, and the replies bring the root's count back down. See journal/status.md.
 """
 
 import itertools
@@ -13,17 +13,19 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.placement.layout import ROOT_NODE
-from tallynet.protocol.placement.subsets import Subset
-from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.placement.subsets import Subset, check_set_limit
+
+MAX_NAMED_PEER_COUNT = 32  # unreachable peers in a reply, which every phone receives
 
 
 class _Report(NamedTuple):
-    subtree_count: int
+    positions: PeerSet  # of the reachable acceptors in the subtree
     expiry: float
 
 
@@ -39,6 +41,7 @@ class _ServedNode:
     reply_deadline: float = math.inf  # finite while the last heartbeat is unanswered
     server: int | None = None  # of the parent node; None if every candidate is suspected
     sent_count: int | None = None
+    unreachable: PeerSet = NO_PEERS  # the first of the fleet's, while it lacks a quorum
     # By child node, then by sender.
     reports: defaultdict[int, dict[int, _Report]] = field(default_factory=lambda: defaultdict(dict))
 
@@ -64,6 +67,11 @@ class Heartbeats:
         return None if self._own is None else self._own.fleet_count
 
     @property
+    def first_unreachable_peers(self) -> PeerSet:
+        """Empty unless `lacks_quorum`."""
+        return NO_PEERS if self._own is None else self._own.unreachable
+
+    @property
     def lacks_quorum(self) -> bool:
         return self._is_below_quorum(self.reachable_count)
 
@@ -77,26 +85,33 @@ class Heartbeats:
         own = self._own
         return own is None or self.lacks_quorum or own.server != next(self._iterate_servers(own))
 
+    def find_unreachable_peers(self) -> PeerSet:
+        """Return the acceptors that no heartbeat lists, if this peer serves the root."""
+        if (root := self._nodes.get(ROOT_NODE)) is None:
+            return NO_PEERS
+        return self._history.epoch.registry.acceptors - self._find_reachable_peers(root)
+
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 
     def handle_heartbeat(self, sender: int, heartbeat: Heartbeat, is_voting: bool) -> None:
-        epoch, now, fleet_count = self._history.epoch, self._clock.now, None
+        epoch, now = self._history.epoch, self._clock.now
+        fleet_count, unreachable = None, NO_PEERS
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
-            if max(heartbeat.node + 1, heartbeat.subtree_count) > len(epoch.layout.ranked):
-                raise RemoteProtocolError(f"the tree has no subtree that fits {heartbeat}")
+            subtree = Subset.from_subtree(epoch.layout, heartbeat.node)
+            check_set_limit(heartbeat.reachable, len(subtree.peers), "positions")
             served = self._ensure_node(epoch.layout.get_parent_node(heartbeat.node))
             expiry = now + self._timing.heartbeat_timeout_seconds
-            served.reports[heartbeat.node][sender] = _Report(heartbeat.subtree_count, expiry)
+            served.reports[heartbeat.node][sender] = _Report(heartbeat.reachable, expiry)
             if served is not self._own:
                 served.expiry = expiry
             if served.node == ROOT_NODE:
-                self._set_fleet_count(served, self._count_subtree(served))
+                self._count_as_root(served)
             elif served.sent_count not in (None, self._count_subtree(served)):
                 served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
                 self._clock.schedule_check(served.send_time)
-            fleet_count = served.fleet_count
-        reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count, is_voting)
+            fleet_count, unreachable = served.fleet_count, served.unreachable
+        reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count, is_voting, unreachable)
         self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
@@ -107,7 +122,7 @@ class Heartbeats:
         served.reply_deadline = math.inf
         self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
         if reply.height == self._history.height and reply.fleet_count is not None:
-            self._set_fleet_count(served, reply.fleet_count)
+            self._set_fleet_count(served, reply.fleet_count, reply.unreachable)
 
     def check_timeouts(self) -> None:
         for served in list(self._nodes.values()):
@@ -187,18 +202,30 @@ class Heartbeats:
         served.send_time = now + self._timing.heartbeat_interval_seconds
         served.reply_deadline = deadline
         if server is None:
-            self._set_fleet_count(served, count)
+            self._count_as_root(served)
         else:
             self._detector.start_round_trip(server)
-            self._outbox.send_message(server, Heartbeat(self._history.height, served.node, count))
+            subtree = Subset.from_subtree(self._history.epoch.layout, served.node)
+            positions = subtree.pack_set(self._find_reachable_peers(served))
+            heartbeat = Heartbeat(self._history.height, served.node, positions)
+            self._outbox.send_message(server, heartbeat)
 
-    def _set_fleet_count(self, served: _ServedNode, count: int) -> None:
+    def _count_as_root(self, served: _ServedNode) -> None:
+        """Take the subtree of `served` for all that is reachable."""
+        count, unreachable = self._count_subtree(served), NO_PEERS
+        if self._is_below_quorum(count):
+            missing = self._history.epoch.registry.acceptors - self._find_reachable_peers(served)
+            unreachable = PeerSet.from_indices(itertools.islice(missing, MAX_NAMED_PEER_COUNT))
+        self._set_fleet_count(served, count, unreachable)
+
+    def _set_fleet_count(self, served: _ServedNode, count: int, unreachable: PeerSet) -> None:
         """A change travels down with the next replies, or at once if it crosses the quorum."""
         was_below_quorum, served.fleet_count = self._is_below_quorum(served.fleet_count), count
+        served.unreachable = unreachable
         if was_below_quorum != self._is_below_quorum(count):
             self._outbox.notify_progress()
             for child in served.reports:
-                reply = HeartbeatReply(self._history.height, child, count)
+                reply = HeartbeatReply(self._history.height, child, count, unreachable=unreachable)
                 for sender in self._list_reports(served, child):
                     self._outbox.send_message(sender, reply)
 
@@ -217,23 +244,37 @@ class Heartbeats:
 
     def _count_subtree(self, served: _ServedNode) -> int:
         children = self._history.epoch.layout.get_child_nodes(served.node)
-        is_counted = served is self._own and not self._identity.certificate.is_intermittent
-        return is_counted + sum(self._count_child(served, child) for child in children)
+        counts = (len(self._select_positions(served, child)) for child in children)
+        return self._is_counted(served) + sum(counts)
 
-    def _count_child(self, served: _ServedNode, child: int) -> int:
+    def _is_counted(self, served: _ServedNode) -> bool:
+        return served is self._own and not self._identity.certificate.is_intermittent
+
+    def _find_reachable_peers(self, served: _ServedNode) -> PeerSet:
+        layout = self._history.epoch.layout
+        peers = PeerSet.from_indices([self._identity.index] if self._is_counted(served) else [])
+        for child in layout.get_child_nodes(served.node):
+            if positions := self._select_positions(served, child):
+                peers |= Subset.from_subtree(layout, child).unpack_set(positions)
+        return peers
+
+    def _select_positions(self, served: _ServedNode, child: int) -> PeerSet:
+        """Return the positions of the reachable acceptors in the subtree of `child`."""
         layout, suspected = self._history.epoch.layout, self._detector.suspected
         owner = layout.ranked[child]
         if owner in suspected and not layout.get_child_nodes(child):
-            return 0
+            return NO_PEERS
         if reports := self._list_reports(served, child):
             # As in a broadcast, a substitute serves the node only in place of a failed owner.
-            return max(
-                (sender not in suspected, sender == owner, report.subtree_count)
-                for sender, report in reports.items()
-            )[-1]
-        return self._count_listed_peers(child) if self._clock.now < served.report_deadline else 0
-
-    def _count_listed_peers(self, node: int) -> int:
-        """Count the peers of a subtree that the last decision lists as reachable."""
-        layout = self._history.epoch.layout
-        return len(Subset.from_subtree(layout, node).pack_set(layout.reachable))
+            sender = max(
+                reports,
+                key=lambda peer: (
+                    peer not in suspected,
+                    peer == owner,
+                    len(reports[peer].positions),
+                ),
+            )
+            return reports[sender].positions
+        if self._clock.now >= served.report_deadline:
+            return NO_PEERS
+        return Subset.from_subtree(layout, child).pack_set(layout.reachable)

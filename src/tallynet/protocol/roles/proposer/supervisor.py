@@ -23,6 +23,7 @@ from tallynet.protocol.records.progress import (
     Progress,
     describe_missing_quorum,
     describe_untrusted_quorum,
+    needs_always_on_votes,
 )
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.roles.proposer.loss_reports import LossReports
@@ -321,4 +322,11 @@ class Supervisor:
         else:  # such as an intermittent peer that is online
             reason = f"cells that still expect a vote: {len(self._report.waiting_cells)}"
         times = self._estimator.estimated_time, self._target.quorum_time
-        return Progress(len(self.admitted), self._vote_quorum, reachable_count, reason, *times)
+        return Progress(
+            len(self.admitted),
+            self._vote_quorum,
+            reachable_count,
+            reason,
+            *times,
+            needs_always_on_votes(self.admitted, self._epoch.registry, self._settings),
+        )
