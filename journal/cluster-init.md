@@ -20,7 +20,7 @@ Deferring signals around a clean-up leaves a window before it. The handler inste
 `KeyboardInterrupt` is being handled. A handler that fires only once was rejected: if a finalizer swallows the
 exception, nothing but SIGKILL ends the process. After SIGKILL, the next run removes staging directories that
 nobody has locked. A mount point cannot be renamed over, so an existing directory is filled in place; a SIGKILL
-between those few renames leaves it incomplete.
+between those few renames leaves it incomplete until the next run (`ops-20-interrupted-init.md`).
 
 ## Rosters
 

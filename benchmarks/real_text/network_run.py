@@ -65,16 +65,17 @@ def replay_votes(fleet: Fleet) -> State:
 
 @contextlib.contextmanager
 def _run_cluster(fleet: Fleet, peer_count: int) -> Iterator[Cluster]:
-    ports = iter(find_free_ports(2 * peer_count))
-    rows = (f"127.0.0.1,{next(ports)},{next(ports)}\n" for _ in range(peer_count))
-    Path("roster.csv").write_text("host,port,api_port\n" + "".join(rows))
-    options = f"--roster roster.csv --straggler-timeout 900 {fleet.task.format_init_options()}"
-    _run_tallynet("cluster", "init", "network", *options.split())
-    try:
-        _run_tallynet("cluster", "start", "network", f"--timeout={TIMEOUT_SECONDS}")
-        yield load_cluster(Path("network"))
-    finally:
-        _run_tallynet("cluster", "stop", "network")
+    with contextlib.ExitStack() as reservations:
+        ports = iter(find_free_ports(2 * peer_count, reservations))
+        rows = (f"127.0.0.1,{next(ports)},{next(ports)}\n" for _ in range(peer_count))
+        Path("roster.csv").write_text("host,port,api_port\n" + "".join(rows))
+        options = f"--roster roster.csv --straggler-timeout 900 {fleet.task.format_init_options()}"
+        _run_tallynet("cluster", "init", "network", *options.split())
+        try:
+            _run_tallynet("cluster", "start", "network", f"--timeout={TIMEOUT_SECONDS}")
+            yield load_cluster(Path("network"))
+        finally:
+            _run_tallynet("cluster", "stop", "network")
 
 
 def _check_labels(cluster: Cluster, rounds: Iterable[RoundLabels]) -> None:

@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import re
@@ -8,8 +9,10 @@ import time
 import psutil
 import pytest
 from click.testing import CliRunner
+from jinja2.filters import do_filesizeformat
 
 from tallynet.cli.main import main
+from tallynet.demo.network import PORT_RANGE, find_free_ports
 from tests.browser import check_page_width
 
 TIMEOUT_SECONDS = 240
@@ -105,7 +108,24 @@ def test_rounds_finish_while_most_phones_sleep(start_demo, tmp_path):
     # At most 2 of the 4 peers ran at once, and each round has its quorum of 3 votes.
     assert [summary["participant_count"] >= 3 for summary in report["rounds"]] == [True] * 2
     assert report["sleep"]["visit_count"] > 3
-    assert "3 phones slept" in (tmp_path / "tallynet-demo/report.html").read_text()
+    content = (tmp_path / "tallynet-demo/report.html").read_text()
+    assert "3 phones slept" in content
+    sent_bytes = {item["peer"]: item["sent_bytes"] for item in report["traffic"]}
+    phone_bytes = sum(map(sent_bytes.pop, report["sleep"]["intermittent_peers"])) / 3
+    assert f"cost a phone <b>{do_filesizeformat(phone_bytes)}</b>" in content
+    assert f"an always-on device {do_filesizeformat(*sent_bytes.values())}" in content
+
+
+def test_restarted_phones_vote_in_the_next_round(start_demo, tmp_path):
+    report = read_report(start_demo("--peers 4 --rounds 2 --kill-in-round 1"), tmp_path)
+    assert [summary["participant_count"] for summary in report["rounds"]] == [3, 4]
+
+
+def test_two_demos_never_get_the_same_port():
+    port_count = len(PORT_RANGE) // 3
+    with contextlib.ExitStack() as reservations:
+        first, second = (set(find_free_ports(port_count, reservations)) for _ in range(2))
+    assert len(first | second) == 2 * port_count
 
 
 def test_interruption_stops_every_process(start_demo, stop_signal):

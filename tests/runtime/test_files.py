@@ -102,3 +102,18 @@ def test_oversized_input_is_refused(tmp_path):
     (tmp_path / "nested").write_text("[" * 100_000)
     with pytest.raises(OperatorError, match="cannot use"):
         read_document(tmp_path / "nested", list)
+
+
+def test_kill_between_two_moves_is_completed_by_the_next_run(tmp_path):
+    program = """
+import os, pathlib, sys
+from tallynet.runtime.files import stage_directory
+pathlib.Path.rename = lambda source, target: (os.rename(source, target), os._exit(9))
+with stage_directory(pathlib.Path(sys.argv[1])) as path:
+    for name in "abc":
+        (path / name).write_text(name)
+"""
+    assert subprocess.run([sys.executable, "-c", program, tmp_path]).returncode == 9
+    with pytest.raises(OperatorError, match="now complete"), stage_directory(tmp_path):
+        pass
+    assert sorted(path.read_text() for path in tmp_path.iterdir()) == ["a", "b", "c"]

@@ -33,8 +33,8 @@ class LearnerProcesses:
         return bool(self._processes)
 
     def start_learners(self, indices: Iterable[int], last_fault_round: int = 0) -> None:
-        """Start learners that wait for `release_learners` before each later round with a fault."""
-        gated_rounds = [number for number in self._scenario.faults if number > last_fault_round]
+        """Start learners that wait for `release_learners` before each later gated round."""
+        gated_rounds = [n for n in self._scenario.gated_rounds if n > last_fault_round]
         for index in indices:
             config = PhoneConfig(
                 self._scenario,

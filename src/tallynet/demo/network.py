@@ -1,5 +1,6 @@
 """Creates the demo's network on free loopback ports."""
 
+import contextlib
 import errno
 import random
 import socket
@@ -22,14 +23,17 @@ from tallynet.runtime.documents import write_document
 MINORITY_HOST = "127.0.0.2"  # of the peers that a partition cuts off
 # Below the ephemeral range, so that no outbound connection takes a port before its peer listens.
 PORT_RANGE = range(12_000, 20_000)
+PORTS_PER_BLOCK = 100
 
 
-def create_network(directory: Path, scenario: Scenario, task: Task) -> tuple[Cluster, list[Route]]:
+def create_network(
+    directory: Path, scenario: Scenario, task: Task, reservations: contextlib.ExitStack
+) -> tuple[Cluster, list[Route]]:
     """Return the cluster, and the proxies that it needs: none unless there is a partition."""
     has_partition = scenario.partition_round is not None
     minority = scenario.select_faulty_indices() if has_partition else []
     intermittent_indices = set(scenario.select_intermittent_indices())
-    ports = find_free_ports(3 * scenario.peer_count)
+    ports = find_free_ports(3 * scenario.peer_count, reservations)
     roster = [
         RosterEntry(
             host=MINORITY_HOST if index in minority else LOOPBACK_HOST,
@@ -56,19 +60,35 @@ def _move_listener(peer_directory: Path, listen_port: int) -> Route:
     return Route(config.member.host, config.member.port, listen_port)
 
 
-def find_free_ports(port_count: int) -> list[int]:
-    """Return adjacent ports, so that two demos that start together rarely choose the same one."""
-    ports, offset = [], random.randrange(len(PORT_RANGE))
-    for port in (*PORT_RANGE[offset:], *PORT_RANGE[:offset]):
-        try:
-            socket.create_server((LOOPBACK_HOST, port)).close()
-        except OSError as error:
-            if error.errno != errno.EADDRINUSE:
-                raise
-        else:
-            ports.append(port)
-        if len(ports) == port_count:
-            return ports
+def find_free_ports(port_count: int, reservations: contextlib.ExitStack) -> list[int]:
+    """Return TCP ports that no other caller gets until `reservations` is closed.
+
+    A UDP socket on the first port of a block reserves that block.
+    """
+    ports: list[int] = []
+    first_ports = PORT_RANGE[::PORTS_PER_BLOCK]
+    for first_port in random.sample(first_ports, len(first_ports)):
+        guard = reservations.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        if not _bind_socket(guard, first_port):
+            continue
+        for port in range(first_port, first_port + PORTS_PER_BLOCK):
+            with socket.socket() as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                if _bind_socket(probe, port):
+                    ports.append(port)
+            if len(ports) == port_count:
+                return ports
     raise OperatorError(
         f"the demo needs {port_count} free ports from {PORT_RANGE[0]} to {PORT_RANGE[-1]}"
     )
+
+
+def _bind_socket(unbound_socket: socket.socket, port: int) -> bool:
+    """Return False if `port` is in use."""
+    try:
+        unbound_socket.bind((LOOPBACK_HOST, port))
+    except OSError as error:
+        if error.errno != errno.EADDRINUSE:
+            raise
+        return False
+    return True

@@ -36,10 +36,14 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
     peer_count, round_count = scenario.peer_count, scenario.round_count
     corpus = SyntheticCorpus(scenario.seed)
     task = corpus.create_task(peer_count, round_count, scenario.rotation_percent)
-    with interrupt_on_termination(), tempfile.TemporaryDirectory(prefix="tallynet-") as directory:
+    with (
+        interrupt_on_termination(),
+        tempfile.TemporaryDirectory(prefix="tallynet-") as directory,
+        contextlib.ExitStack() as reservations,
+    ):
         public_data_path = Path(directory, "public.npz")
         write_public_data(public_data_path, task, generate_global_test(corpus, peer_count))
-        cluster, routes = create_network(Path(directory, "cluster"), scenario, task)
+        cluster, routes = create_network(Path(directory, "cluster"), scenario, task, reservations)
 
         def report_start(progress: StartProgress) -> None:
             report_progress("peers", progress.ready_count, peer_count)
@@ -63,6 +67,7 @@ def run_demo(scenario: Scenario, log_directory: Path, report_progress: ProgressC
     rounds, language_accuracy = summarize_rounds(scenario, records, supervisor.completions)
     sleep = SleepSummary(
         intermittent_count=len(scenario.select_intermittent_indices()),
+        intermittent_peers=sorted(scenario.select_intermittent_indices()),
         awake_limit=supervisor.visits.awake_limit,
         visit_count=supervisor.visits.visit_count,
     )

@@ -30,6 +30,11 @@ class Scenario(Struct, frozen=True, kw_only=True):
         }
         return {number: kind for kind, number in rounds.items() if number is not None}
 
+    @property
+    def gated_rounds(self) -> set[int]:
+        """The rounds that start only once every phone has completed the previous one."""
+        return {*self.faults, *(number + 1 for number in self.faults if number < self.round_count)}
+
     def select_faulty_indices(self) -> list[int]:
         """Return the phones that each fault kills or cuts off."""
         return sorted(self._sample_indices(FAULTY_PERCENT))

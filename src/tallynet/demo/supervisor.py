@@ -2,7 +2,8 @@
 
 It paces only the rounds with a fault. Such a round starts once all phones have completed the
 previous one, and one faulty phone withholds its vote until the fault is injected. The round waits
-for that phone's reachable peer, so it cannot become final before the fault.
+for that phone's reachable peer, so it cannot become final before the fault. The next round starts
+once the faulty phones have caught up; the others would otherwise finish the demo without them.
 
 In a sleeping fleet it stops and starts the peers of the intermittent phones. Their learners wait.
 """
@@ -81,9 +82,11 @@ class Supervisor:
             self._start_round(event.round + 1)
 
     def _start_round(self, round_number: int) -> None:
+        indices = set(range(self._scenario.peer_count))
         if round_number in self._scenario.faults:
-            indices = set(range(self._scenario.peer_count))
-            self._learners.release_learners(indices - {self._faulty_indices[0]})
+            indices.remove(self._faulty_indices[0])
+        if round_number in self._scenario.gated_rounds:
+            self._learners.release_learners(indices)
 
     def _inject_fault(self, round_number: int) -> None:
         match self._scenario.faults.get(round_number):

@@ -51,6 +51,7 @@ class FaultSummary(Struct, frozen=True, kw_only=True):
 
 class SleepSummary(Struct, frozen=True, kw_only=True):
     intermittent_count: int
+    intermittent_peers: list[int]
     awake_limit: int  # of the intermittent phones
     visit_count: int
 

@@ -19,21 +19,25 @@ TEST_LABELS = {
 
 
 class Costs(NamedTuple):
-    """Of one round, for one phone."""
+    """Of one round, for one phone. In a sleeping fleet, the phones are the intermittent peers."""
 
     sent_bytes: float
     received_bytes: float
     median_seconds: float
     max_seconds: float
+    always_on_sent_bytes: float
 
 
 def compute_costs(report: Report) -> Costs:
     durations = [seconds for summary in report.rounds for seconds in summary.seconds_to_labels]
+    intermittent = set(report.sleep.intermittent_peers if report.sleep else ())
+    phones = [item for item in report.traffic if item.peer in intermittent] or report.traffic
     return Costs(
-        fmean(traffic.sent_bytes for traffic in report.traffic),
-        fmean(traffic.received_bytes for traffic in report.traffic),
+        fmean(traffic.sent_bytes for traffic in phones),
+        fmean(traffic.received_bytes for traffic in phones),
         median(durations),
         max(durations),
+        fmean(item.sent_bytes for item in report.traffic if item.peer not in intermittent),
     )
 
 

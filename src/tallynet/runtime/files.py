@@ -18,6 +18,7 @@ PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 PUBLIC_FILE_MODE = 0o644
 _STAGING_SUFFIX = ".partial"
+_COMMIT_MARKER_NAME = ".committed"  # in a staging directory whose entries are being moved out
 _MAX_FSYNC_COUNT = 256
 
 
@@ -54,6 +55,7 @@ def stage_directory(path: Path) -> Iterator[Path]:
     """
     path = path.resolve()
     if path.exists():
+        _resume_commit(path)
         _remove_abandoned_directories(path, path)
         _require_empty(path)
     parent = path if path.exists() else path.parent
@@ -64,11 +66,27 @@ def stage_directory(path: Path) -> Iterator[Path]:
         with defer_interruption():
             if parent == path:
                 _require_empty(path, staging_path.name)
-                for entry in list(staging_path.iterdir()):
-                    entry.rename(path / entry.name)
+                write_new_file(staging_path / _COMMIT_MARKER_NAME, b"")
+                sync_directory(staging_path)
+                _move_entries(staging_path, path)
             else:
                 staging_path.rename(path)
             sync_directory(parent)
+
+
+def _move_entries(staging_path: Path, path: Path) -> None:
+    for name in set(os.listdir(staging_path)) - {_COMMIT_MARKER_NAME}:
+        (staging_path / name).rename(path / name)
+    sync_directory(path)
+
+
+def _resume_commit(path: Path) -> None:
+    """Finish the moves of a process that was killed between two of them, and raise an error."""
+    for marker_path in path.glob(f".*{_STAGING_SUFFIX}/{_COMMIT_MARKER_NAME}"):
+        with lock_exclusively(marker_path.parent, f"another command is writing to {path}"):
+            _move_entries(marker_path.parent, path)
+            shutil.rmtree(marker_path.parent)
+        raise OperatorError(f"{path} has the output of an interrupted command; it is now complete")
 
 
 def _require_empty(path: Path, *ignored_names: str) -> None:
