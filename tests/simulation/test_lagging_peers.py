@@ -2,7 +2,8 @@
 
 import pytest
 
-from tallynet.protocol.messages.history import HistoryPage
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.history import HistoryPage, LabelsReply
 from tests.simulation.support import (
     FIXED_RATES,
     get_status,
@@ -31,7 +32,6 @@ def start_lagging_peer(simulation, peer, others):
     simulation.scheduler.advance_time(15)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-2: a message of a lower height is a sign of life")
 def test_proposer_that_cannot_receive_the_labels_loses_its_role():
     simulation = start_network(5, FIXED_RATES, **LARGE_TASK)
     run_round(simulation, range(5))
@@ -44,7 +44,6 @@ def test_proposer_that_cannot_receive_the_labels_loses_its_role():
     assert list_abort_reasons(simulation) == []
 
 
-@pytest.mark.xfail(strict=True, reason="hang-3: each redial clears the suspicion of an executor")
 def test_counting_holder_that_receives_no_fragment_loses_its_task():
     simulation = start_network(10, FIXED_RATES, **LARGE_TASK)
     status = get_status(simulation, 0)
@@ -57,9 +56,47 @@ def test_counting_holder_that_receives_no_fragment_loses_its_task():
     assert list_abort_reasons(simulation) == []
 
 
-@pytest.mark.xfail(strict=True, reason="hang-9: a poll waits for a peer that is behind")
 def test_server_that_is_behind_blocks_no_join():
     simulation = start_network(10, FIXED_RATES)
     start_lagging_peer(simulation, 9, range(9))
     join_peers(simulation, 1)
     assert not simulation.is_caught_up(9)
+
+
+def test_server_without_the_last_labels_blocks_no_join():
+    simulation = start_network(10, FIXED_RATES)
+    run_round(simulation, range(10))
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([9])
+    storage = simulation.nodes[9].storage.copy_contents()
+    storage.destroy_rows([Key(Table.LABELS, 1)])
+    simulation.nodes[9].replace_storage(storage)
+    simulation.network.lost_types.add(LabelsReply)
+    simulation.start_peers([9])
+
+    join_peers(simulation, 1)
+    assert not simulation.is_caught_up(9)
+
+
+def test_voter_that_is_behind_keeps_its_straggler_timeout():
+    simulation = start_network(10, FIXED_RATES, straggler_timeout_seconds=60)
+    start_lagging_peer(simulation, 9, range(9))
+    submit_votes(simulation, range(9))
+    simulation.scheduler.advance_time(30)
+    assert simulation.last_final_round == 1
+
+    del simulation.hooks.on_send[0]
+    simulation.wait_for_catch_up([9], 20)
+    assert 9 in run_round(simulation, [9]).counted
+
+
+@pytest.mark.parametrize("peer", range(12))
+def test_peer_with_any_role_that_receives_no_full_sized_packet_causes_no_abort(peer):
+    """With several cells, some of the peers that wait for it send it only small frames."""
+    simulation = start_network(12, FIXED_RATES, holders_per_cell=6, **LARGE_TASK)
+    simulation.network.path_mtus[peer] = PATH_MTU
+    others = set(range(12)) - {peer}
+    submit_votes(simulation, others)
+
+    simulation.wait_for_round(1, 110)
+    assert list_abort_reasons(simulation) == []

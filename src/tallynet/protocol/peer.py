@@ -182,8 +182,7 @@ class Peer:
         self._clock.advance_time(now)
         if self._is_write_stalled or not self._conflicts.check_message(sender, message):
             return
-        if type(message) is not Ping:
-            self._detector.record_message(sender)
+        self._detector.handle_message(sender, message)
         self._dispatcher.dispatch_message(sender, message)
         if message.height > self._history.height:
             self._catch_up.handle_higher_height(
@@ -417,6 +416,7 @@ class Peer:
         if any(item.joins or item.removals or item.accepted_removals for item in decisions):
             self._disk.request_sync()
         self._detector.clear_suspicions(history.epoch.layout.reachable)
+        self._detector.handle_new_height()
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
@@ -432,7 +432,9 @@ class Peer:
 
     def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""
-        if self._labels.fetch_codec(self._history.epoch.round_number) is None:
+        has_labels = self._labels.fetch_codec(self._history.epoch.round_number) is not None
+        self._detector.set_label_state(has_labels)
+        if not has_labels:
             self._clock.schedule_tick()
             return None
         if (cell := self._history.epoch.layout.get_cell(self._identity.index)) is None:

@@ -7,6 +7,9 @@ A suspicion changes who is asked, and never a result.
 A component that has a standby for a peer *probes* it instead. A probed peer is *overdue* after a
 few measured round trips, long before it is suspected. That moves work to the standby, and nothing
 else: no cell closes without an overdue voter. See journal/hedges.md.
+
+Answering pings is not enough to keep a role. A peer is *impaired* if it lags (lagging_peers.py), or
+is suspected and owes the answer to a path check (path_checks.py). Its messages count as silence.
 """
 
 import itertools
@@ -18,9 +21,12 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.lagging_peers import LaggingPeers
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.path_checks import PADDING, PathChecks
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
+from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.links import Ping, Pong
 
 # Candidates that are pinged in parallel behind a silent one, so that timeouts do not add up.
@@ -71,6 +77,11 @@ class FailureDetector:
         self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
         self._failure_times: dict[int, float] = {}  # when a failure last confirmed a suspicion
         self._disconnections: dict[int, Disconnection] = {}
+        self._lagging = LaggingPeers(environment, get_height())
+        self._has_labels = True  # whether this peer has those of the last final round
+        self._path_checks = PathChecks(environment)
+        self._flapping: set[int] = set()  # their paths are checked once they are watched
+        self._impaired_times: dict[int, float] = {}  # of the last message that counted as silence
         self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
@@ -97,6 +108,11 @@ class FailureDetector:
 
     def was_heard_since(self, peer: int, time: float) -> bool:
         return self._heard_times.get(peer, -math.inf) >= time
+
+    def is_impaired(self, peer: int) -> bool:
+        """Return whether `peer` is running, although its messages count as silence."""
+        time = self._impaired_times.get(peer, -math.inf)
+        return self._clock.now < time + self._timing.return_window_seconds
 
     def has_failed_since(self, peer: int, time: float) -> bool:
         return self._failure_times.get(peer, -math.inf) >= time
@@ -134,6 +150,9 @@ class FailureDetector:
             self._clock.schedule_tick()
             if is_suspected:
                 self._ping_watched_peer(peer, watch)
+        if peer in self._flapping:
+            self._flapping.remove(peer)
+            self._check_path(peer)
         return not is_suspected
 
     def probe_peer(self, peer: int, wait_start: float) -> bool:
@@ -168,6 +187,9 @@ class FailureDetector:
                 if self._is_nearly_suspected(peer):
                     for backup in itertools.islice(iterator, LOOKAHEAD_COUNT + skipped_count):
                         self._ping_peer(backup, self._timing.ping_timeout_seconds)
+                watch, delay = self._watches.get(peer), self._timing.takeover_delay_seconds
+                if watch is not None and self._clock.now >= watch.start_time + delay:
+                    self._check_path(peer)
                 return peer
         return None
 
@@ -219,12 +241,20 @@ class FailureDetector:
             self._reported, self._report_time = self._reported | peers, now
 
     def clear_suspicions(self, peers: PeerSet) -> None:
-        self.suspected -= peers
+        self.suspected -= peers - self._path_checks.unanswered
         self._reported = NO_PEERS
+
+    def handle_new_height(self) -> None:
+        self._lagging.handle_new_height(self._get_height())
+
+    def set_label_state(self, has_labels: bool) -> None:
+        self._has_labels = has_labels
 
     def send_ping(self, peer: int) -> None:
         self.start_round_trip(peer)
-        self._outbox.send_message(peer, Ping(self._get_height(), peer in self.suspected))
+        padding = self._path_checks.record_ping(peer)
+        ping = Ping(self._get_height(), peer in self.suspected, padding=padding)
+        self._outbox.send_message(peer, ping)
 
     def start_round_trip(self, peer: int) -> None:
         """Note a request that `peer` answers at once. The first one includes a handshake."""
@@ -243,9 +273,25 @@ class FailureDetector:
         if not ping.is_suspected:
             self.record_message(sender)
         request_id = None if ping.payload is None else ping.payload.request_id
-        self._outbox.send_message(sender, Pong(self._get_height(), request_id))
+        height, padding = self._get_height(), ping.padding and PADDING
+        self._outbox.send_message(sender, Pong(height, request_id, padding, not self._has_labels))
+
+    def handle_message(self, sender: int, message: Message) -> None:
+        """Call it for each message, before the message's handler."""
+        self._lagging.record_message(sender, message, self._has_labels)
+        if type(message) is Pong and message.padding:
+            self._path_checks.finish_check(sender)
+        if type(message) is not Ping:
+            self.record_message(sender)
 
     def record_message(self, sender: int) -> None:
+        is_unchecked = sender in self._path_checks.unanswered and sender in self.suspected
+        if is_unchecked and self._path_checks.should_repeat_ping(sender):
+            self.send_ping(sender)
+        if is_unchecked or sender in self._lagging:
+            self._impaired_times[sender] = self._clock.now
+            return
+        self._impaired_times.pop(sender, None)
         now = self._heard_times[sender] = self._clock.now
         if (watch := self._watches.get(sender)) is not None:
             interval = self._timing.compute_ping_interval(now - watch.start_time)
@@ -255,6 +301,9 @@ class FailureDetector:
             self._overdue.discard(sender)
         if self.suspected and sender in self.suspected:
             self.suspected -= PeerSet.from_indices([sender])
+            interval = self._timing.path_check_interval_seconds
+            if now < self._return_times.get(sender, -math.inf) + interval:
+                self._flapping.add(sender)
             self._return_times[sender] = now
             self._record_change(sender, Mark.SUSPICION_CLEARED)
 
@@ -281,6 +330,11 @@ class FailureDetector:
                 self._ping_watched_peer(peer, watch)
         if self._watches:
             self._clock.schedule_tick()
+
+    def _check_path(self, peer: int) -> None:
+        if self._path_checks.start_check(peer):
+            self._outbox.count_mark(Mark.PATH_CHECKED)
+            self.send_ping(peer)
 
     def _is_nearly_suspected(self, peer: int) -> bool:
         watch = self._watches.get(peer)

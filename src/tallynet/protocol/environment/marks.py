@@ -8,6 +8,7 @@ class Mark(enum.Enum):
     PEER_OVERDUE = enum.auto()
     SUSPICION_ADOPTED = enum.auto()
     SUSPICION_CLEARED = enum.auto()
+    PATH_CHECKED = enum.auto()
     DISK_FOUND_EMPTY = enum.auto()
     CHAIN_CONFLICT = enum.auto()
     MESSAGE_REFUSED = enum.auto()

@@ -112,6 +112,16 @@ class Timing:
         return 2 * self.ping_timeout_seconds
 
     @property
+    def lag_timeout_seconds(self) -> float:
+        """How long after a decision the peers that lack it keep their roles."""
+        return self.takeover_delay_seconds
+
+    @property
+    def path_check_interval_seconds(self) -> float:
+        """The minimum time between two checks that a path carries full-sized packets."""
+        return 2 * self.takeover_delay_seconds
+
+    @property
     def max_request_gap_seconds(self) -> float:
         """A peer that has not repeated a request for this long has withdrawn it."""
         return 1.5 * self.max_retry_delay_seconds

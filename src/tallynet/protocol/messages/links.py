@@ -14,7 +14,10 @@ class PingPayload(NamedTuple):
 class Ping(Message, tag=0):
     is_suspected: bool = False
     payload: PingPayload | None = None  # only from the uplink meter
+    padding: bytes = b""  # see environment/path_checks.py
 
 
 class Pong(Message, tag=1):
     request_id: Natural | None = None  # of the payload
+    padding: bytes = b""  # if the ping had any
+    lacks_labels: bool = False  # of the last final round, without which the sender has no role

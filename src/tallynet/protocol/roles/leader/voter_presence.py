@@ -105,7 +105,7 @@ class VoterPresence:
         returned = self.find_returned_voters(self._timing.close_delay_seconds)
         if 100 * len(returned) >= RETURNING_GROUP_PERCENT * len(self.acceptors):
             return True
-        if any(map(self._may_reconnect, missing)):
+        if any(map(self._may_reconnect, missing)) or any(map(detector.is_impaired, missing)):
             return True
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted

@@ -117,7 +117,7 @@ class Heartbeats:
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
         self._detector.end_round_trip(sender)
         served = self._nodes.get(reply.node)
-        if served is None or sender != served.server:
+        if served is None or sender != served.server or self._detector.is_impaired(sender):
             return
         served.reply_deadline = math.inf
         self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
