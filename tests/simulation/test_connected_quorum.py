@@ -29,7 +29,6 @@ def cut_links(simulation, sources, destinations):
     simulation.network.cuts.append(Cut(*sides))
 
 
-@pytest.mark.xfail(strict=True, reason="hang-4: a voter that reaches few holders has no fallback")
 def test_voter_that_reaches_too_few_holders_is_admitted():
     simulation = start_mixed_fleet(5, 8, straggler_timeout_seconds=5)
     kept_links = {(0, 4), (1, 4), (1, 5), (2, 6)}
@@ -40,7 +39,6 @@ def test_voter_that_reaches_too_few_holders_is_admitted():
     simulation.wait_for_round(1, 160)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-4: the next layout repeats the proposer's view")
 def test_abort_replaces_the_holders_that_are_cut_off_from_their_cell():
     simulation = start_network(10, FIXED_RATES, holders_per_cell=5, straggler_timeout_seconds=2)
     proposer = get_status(simulation, 0).proposer

@@ -154,7 +154,7 @@ def test_peer_that_reaches_one_other_peer_does_not_stall_the_round(peer, bridge)
     isolate_peer(simulation, peer, [bridge])
     submit_votes(simulation, range(5))
     counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
-    assert set(range(5)) - {peer, bridge} <= counted.keys()
+    assert set(range(5)) - {peer} <= counted.keys()
 
 
 @pytest.mark.parametrize("peer_count", [20, 40])
@@ -165,7 +165,7 @@ def test_leader_that_reaches_only_its_backup_is_replaced(peer_count):
     isolate_peer(simulation, leader, [backup])
     submit_votes(simulation, range(peer_count))
     counted = simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS).counted
-    assert set(range(peer_count)) - {leader, backup} <= counted.keys()
+    assert set(range(peer_count)) - {leader} <= counted.keys()
 
 
 @pytest.mark.parametrize(("peer_count", "stalled_count"), [(5, 1), (24, 3)])

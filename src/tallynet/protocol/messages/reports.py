@@ -31,6 +31,7 @@ class CellReport(AttemptMessage, tag=23):
     encoded_uplinks: bytes = b""  # in place of `uplinks` on the wire
     skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although these cells see one
     is_answer: bool = False  # to a `CloseRequest`; it does not ask its receiver to propose
+    blocked_voters: PeerSet = NO_PEERS  # of `blocked_cells`: those that have submitted a vote
 
 
 class ClosingStage(enum.IntEnum):

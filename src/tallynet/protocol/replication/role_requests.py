@@ -16,12 +16,16 @@ class RoleRequests:
         self._timing = environment.identity.timing
         self._detector = detector
         self.is_first_reachable = False
-        self._first_time = self._last_time = -math.inf  # of the current series of requests
+        self._last_time, self._duration = -math.inf, 0.0  # of the current series of requests
 
     def add_request(self, candidates: Iterable[int]) -> None:
         """Record a message whose sender suspects every candidate before this peer."""
-        if not self._is_current():
-            self._first_time = self._clock.now
+        # The clock of the sender can be slower, so a series outlasts a longer gap than a role does.
+        if self._clock.now >= self._last_time + 2 * self._timing.max_request_gap_seconds:
+            self._duration = 0.0
+        else:
+            gap = self._clock.now - self._last_time
+            self._duration += min(gap, self._timing.max_retry_delay_seconds)
         self._last_time = self._clock.now
         if not self.is_first_reachable:
             self._detector.ping_predecessors(candidates)
@@ -33,10 +37,12 @@ class RoleRequests:
         """
         self.is_first_reachable = self._detector.select_peer(candidates) == self._index
         if self.is_first_reachable:
-            self._first_time = self._last_time  # these requests say nothing about a predecessor
+            self._duration = 0.0  # these requests say nothing about a predecessor
             return True
-        duration = self._last_time - self._first_time
-        if is_needed := self._is_current() and duration >= self._timing.takeover_delay_seconds:
+        if (
+            is_needed := self._is_current()
+            and self._duration >= self._timing.takeover_delay_seconds
+        ):
             self._outbox.count_mark(Mark.BACKUP_LEADS)
         return is_needed
 

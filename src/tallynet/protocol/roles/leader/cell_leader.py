@@ -405,6 +405,7 @@ class CellLeader:
         )
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = not is_closed and self._is_voting and self._log.is_blocked
+        submitted = [*self._tracker.announced, *self._claims] if is_blocked else []
         return CellReport(
             height,
             level=1,
@@ -419,6 +420,7 @@ class CellLeader:
                 {index: compute_closed_set_checksum(admissions)} if is_closed else {}
             ),
             uplinks=dict(self._uplinks) if is_closed else {},
+            blocked_voters=PeerSet.from_indices(submitted),
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

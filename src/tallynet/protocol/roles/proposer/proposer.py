@@ -336,6 +336,10 @@ class Proposer:
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
         fleet = self._describe_fleet(leader, reachable)._replace(is_final=result is not None)
         joins, nonces, plan = self._changes.select_changes(fleet)
+        cause = self.supervisor.find_abort_cause() if isinstance(outcome, Abort) else None
+        if cause is not None and not (joins or plan.applied or plan.leaving):
+            leaders, admitted = self.supervisor.blocked_leaders, self.supervisor.admitted
+            reachable = leaders.select_connected_peers(reachable, admitted)
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(
             *epoch.position,
@@ -353,7 +357,6 @@ class Proposer:
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
-        cause = self.supervisor.find_abort_cause() if isinstance(outcome, Abort) else None
         is_urgent = cause is not None and cause[0] is not Mark.ABORTED_FOR_TALLY_TIMEOUT
         uplinks = {} if is_urgent else self.supervisor.uplinks
         decision = plan_rebalance(self._settings, epoch, decision, uplinks)

@@ -26,6 +26,7 @@ from tallynet.protocol.records.progress import (
     needs_always_on_votes,
 )
 from tallynet.protocol.records.uplinks import Uplinks
+from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
 from tallynet.protocol.roles.proposer.loss_reports import LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
@@ -86,6 +87,7 @@ class Supervisor:
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
         self.losses = LossReports(environment, registry.acceptors)
+        self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
         self._progress_time = self._sharing_time = -math.inf
         self._poll_time = math.inf  # since when polls find a quorum that the reports deny
         self._quorum_reason = ""  # why the last poll had no quorum, although enough peers answered
@@ -159,6 +161,7 @@ class Supervisor:
 
     def handle_report(self, report: CellReport) -> None:
         self._report = merge_reports(self._epoch.layout, self._report, report)
+        self.blocked_leaders.add_report(report)
         if len(self._report.closed_set_checksums) == len(self._cells):
             self._enter_phase(Phase.TALLYING)
         elif report.is_voting:
@@ -213,6 +216,9 @@ class Supervisor:
         if blocked_cells := self.blocked_cells:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
             return Mark.ABORTED_FOR_CELL, reason
+        if voters := self._find_required_blocked_voters():
+            reason = f"voters that the quorum needs and that reach too few holders: {len(voters)}"
+            return Mark.ABORTED_FOR_CELL, reason
         if (loss := self.losses.find_proven_loss()[1]) is not None:
             return Mark.ABORTED_FOR_LOST_VOTE, loss
         if now > self._start_times[Phase.TALLYING] + timing.tally_timeout_seconds:
@@ -220,6 +226,14 @@ class Supervisor:
             reason = f"the tally has not finished {seconds:g} s after the last Close"
             return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
         return None
+
+    def _find_required_blocked_voters(self) -> PeerSet:
+        """Another leader of their cell can commit, but they do not reach that one."""
+        voters = self.blocked_leaders.find_blocked_voters() - self.admitted
+        if not (voters and self._find_shortfall()):
+            return NO_PEERS
+        shortfall = self._epoch.registry.find_shortfall(self.admitted | voters, self._settings)
+        return NO_PEERS if shortfall else voters
 
     def _enter_phase(self, phase: Phase) -> None:
         while self._phase < phase:

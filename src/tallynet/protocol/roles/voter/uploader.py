@@ -59,7 +59,10 @@ class Uploader:
         self._delegate: int | None = None  # has been sent the vote
         self._arrival_time = math.inf  # of that upload, at the latest
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
+        # After a failed delegate: the leader, which reaches each holder that its admission needs.
+        self._fallback: int | None = None
         self._upload_count = 0
+        self._awaited_holders: list[int] = []  # of the fragments that a leader has last missed
         self._upload_time = self._clock.now
         self._layout = epoch.layout
 
@@ -77,6 +80,8 @@ class Uploader:
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
         assert delegate is not None  # the last candidate is this peer
+        for holder in self._awaited_holders if delegate == self._index else ():
+            self._detector.watch_peer(holder)
         if delegate == self._delegate:
             return
         if self._delegate is not None:  # it may not have received the vote
@@ -108,16 +113,20 @@ class Uploader:
         """Return the delegate of a small vote, and its standby."""
         return list(itertools.islice(self._iterate_delegates(is_small=True), 2))
 
-    def handle_dispersal_request(self, request: DispersalRequest) -> None:
+    def handle_dispersal_request(self, leader: int, request: DispersalRequest) -> None:
         """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
         self._detector.adopt_suspicions(request.unreachable)
-        if self._delegate == self._index:
+        self._awaited_holders = list(request.placements.values())
+        if (delegate := self._delegate) is None:
+            return
+        if delegate != leader and self._has_delegate_failed(delegate, request):
+            self._failed_delegates.add(delegate)
+            self._fallback = leader if leader in self._cell.rule.members else None
+            self.handle_upload_request(delegate, UploadRequest(self._height))
+        elif delegate == self._index:
             self._disperser.handle_request(self._index, request)
-        elif self._delegate is not None and self._has_delegate_failed(self._delegate, request):
-            self._failed_delegates.add(self._delegate)
-            self.handle_upload_request(self._delegate, UploadRequest(self._height))
-        elif self._delegate is not None:
-            self._outbox.send_message(self._delegate, request)
+        else:
+            self._outbox.send_message(delegate, request)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
         if sender == self._delegate and not request.is_own:
@@ -130,7 +139,10 @@ class Uploader:
         """Return whether a leader that reaches most holders has long missed the vote."""
         is_leader_connected = 2 * len(request.unreachable) < len(self._cell.holders)
         timeout = self._timing.delegate_timeout_seconds  # it may only be overloaded
-        if delegate in request.unreachable:
+        if delegate == self._index:
+            missed = (self._cell.rule.members & self._detector.suspected) - request.unreachable
+            timeout = self._timing.takeover_delay_seconds if missed else math.inf
+        elif delegate in request.unreachable:
             timeout = self._timing.takeover_delay_seconds
         return is_leader_connected and self._clock.now >= self._arrival_time + timeout
 
@@ -143,9 +155,11 @@ class Uploader:
     def _iterate_delegates(self, is_small: bool) -> Iterator[int]:
         if self._delegate is not None:
             yield self._delegate
+        if self._fallback is not None:
+            yield self._fallback
         candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
         delegates = (peer for peer in candidates if peer not in self._failed_delegates)
-        if needs_delegate(self._member, self._cell):
+        if needs_delegate(self._member, self._cell) or self._index in self._failed_delegates:
             yield from delegates
         elif (is_small or has_low_bandwidth(self._member)) and (
             self._index in self._disperser.delegates

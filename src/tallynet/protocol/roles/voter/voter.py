@@ -182,7 +182,7 @@ class Voter:
             self._outbox.send_message(sender, UploadRequest(self._epoch.height, is_own=True))
         elif request.vote_id == get_vote_id(self._saved.digest):
             self._should_disperse = self._is_slot_free = True
-            self._uploader.handle_dispersal_request(request)
+            self._uploader.handle_dispersal_request(sender, request)
             self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:

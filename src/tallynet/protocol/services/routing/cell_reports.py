@@ -25,6 +25,7 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
         returned=returned | new.returned,
         waiting_cells=(old.waiting_cells - new.cells) | new.waiting_cells,
         blocked_cells=(old.blocked_cells - new.cells) | new.blocked_cells,
+        blocked_voters=old.blocked_voters | new.blocked_voters,
         closed_set_checksums=old.closed_set_checksums | new.closed_set_checksums,
         uplinks=old.uplinks | new.uplinks if new.uplinks else old.uplinks,
         is_answer=old.is_answer and new.is_answer,
@@ -43,6 +44,7 @@ def pack_report(layout: Layout, report: CellReport) -> CellReport:
         admitted=voters.pack_set(report.admitted),
         unreachable=voters.pack_set(report.unreachable),
         returned=voters.pack_set(report.returned),
+        blocked_voters=voters.pack_set(report.blocked_voters),
         uplinks={},
         encoded_uplinks=encode_uplinks(rates),
     )
@@ -63,6 +65,7 @@ def unpack_report(layout: Layout, report: CellReport) -> CellReport:
         admitted=voters.unpack_set(report.admitted),
         unreachable=voters.unpack_set(report.unreachable),
         returned=voters.unpack_set(report.returned),
+        blocked_voters=voters.unpack_set(report.blocked_voters),
         uplinks=dict(zip(voters.peers[positions].tolist(), rates[positions].tolist(), strict=True)),
         encoded_uplinks=b"",
     )

@@ -1,0 +1,86 @@
+"""What the leaders report that reach the proposer, but too few holders of their own cells.
+
+A poll can reach all of those holders, so a layout from the poll alone would repeat the cell.
+"""
+
+from functools import cached_property
+from typing import NamedTuple
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.placement.placement import mix_integers
+
+
+class _View(NamedTuple):
+    cell_index: int
+    unreachable: PeerSet
+    blocked_voters: PeerSet
+
+
+class BlockedLeaders:
+    """A cell can have several leaders, whose reports replace each other. This keeps each view."""
+
+    def __init__(self, environment: Environment, detector: FailureDetector, epoch: Epoch) -> None:
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._index = environment.identity.index
+        self._detector = detector
+        self._epoch = epoch
+        self._quorum = epoch.registry.compute_decision_quorum(environment.identity.settings)
+        self._expiries: dict[_View, float] = {}
+
+    def add_report(self, report: CellReport) -> None:
+        if not report.blocked_cells:
+            return
+        self._expiries = {view: self._expiries[view] for view in self._list_views()}
+        for index in report.blocked_cells:
+            voters = self._epoch.layout.cells[index].voters
+            unreachable = report.unreachable & voters & self._servers
+            view = _View(index, unreachable, report.blocked_voters & voters)
+            self._expiries[view] = self._clock.now + self._timing.max_request_gap_seconds
+
+    def find_blocked_voters(self) -> PeerSet:
+        """Return those whose votes wait for a leader that may belong to a connected quorum."""
+        voters, acceptors = NO_PEERS, self._epoch.registry.acceptors
+        for view in self._list_views():
+            if self._is_sufficient(acceptors - view.unreachable):
+                voters |= view.blocked_voters
+        return voters
+
+    def select_connected_peers(self, responders: PeerSet, admitted: PeerSet) -> PeerSet:
+        """Return those of `responders` that get the roles of the next attempt: at least a quorum.
+
+        From the third abort of a round, the absent servers stay absent, so that layouts converge.
+        """
+        epoch, connected = self._epoch, responders
+        views = sorted(
+            self._list_views(),
+            key=lambda view: (view.blocked_voters <= admitted, len(view.unreachable)),
+        )
+        cell_indices = set[int]()
+        for cell_index, unreachable, _ in views:
+            excluded = unreachable & responders
+            # Those peers may have a leader that commits, and that only this proposer misses.
+            if 2 * len(excluded & self._detector.suspected) > len(excluded):
+                excluded = PeerSet.from_indices([self._index])
+            if cell_index not in cell_indices and self._is_sufficient(connected - excluded):
+                connected -= excluded
+                cell_indices.add(cell_index)
+        absent = epoch.layout.absent & self._servers if epoch.attempt > 2 else NO_PEERS
+        for peer in sorted(absent, key=lambda peer: mix_integers(epoch.height, peer)):
+            if self._is_sufficient(remaining := connected - PeerSet.from_indices([peer])):
+                connected = remaining
+        return connected
+
+    @cached_property
+    def _servers(self) -> PeerSet:
+        return PeerSet.from_mask(self._epoch.layout.placement.is_dialable)
+
+    def _is_sufficient(self, peers: PeerSet) -> bool:
+        return len(peers) >= self._quorum and bool(peers & self._servers)
+
+    def _list_views(self) -> list[_View]:
+        return [view for view, expiry in self._expiries.items() if self._clock.now < expiry]
