@@ -74,6 +74,10 @@ class Holder:
     def is_voting_ending(self) -> bool:
         return 100 * self._reporter.awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
 
+    def is_admitted(self, voter: int) -> bool:
+        """Return whether this holder's log, which may not be committed, has a vote of `voter`."""
+        return voter in self._states.compute_state(self._acceptor.state.log.entries).admissions
+
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._reporter.set_absent_peers(absent)
         self._standby.set_absent_peers(absent)

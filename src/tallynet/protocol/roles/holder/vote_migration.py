@@ -1,5 +1,6 @@
 """Rebuilds an absent voter's vote from the aborted attempts, and disperses it in this one."""
 
+import math
 from dataclasses import dataclass
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -17,9 +18,15 @@ from tallynet.protocol.messages.dispersal import (
 from tallynet.protocol.placement.layout import Cell, Layout
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.vote_search import VoteSearch
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.tally.packing import compute_packed_size
+
+# A holder has at most this much, or one vote, between its rebuild and its admission. More would
+# queue on thin links until peers suspect each other, and send the same fragments again.
+MAX_CARRIED_BYTES = 100_000
 
 
 @dataclass
@@ -30,6 +37,7 @@ class _Job:
     vote_id: VoteId | None = None  # set when the search has ended
     heights: list[int] | None = None  # at which that vector may yet be rebuilt
     silent_sources: PeerSet = NO_PEERS
+    deadline: float = math.inf  # finite once the first rebuild has begun
 
 
 class VoteMigration:
@@ -41,6 +49,7 @@ class VoteMigration:
         cell: Cell,
         height_states: HeightStates,
         disperser: Disperser,
+        holder: Holder,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -50,7 +59,13 @@ class VoteMigration:
         self._cell = cell
         self._height_states = height_states
         self._disperser = disperser
+        self._holder = holder
         self._jobs: dict[int, _Job] = {}  # by voter
+        settings = environment.identity.settings
+        vote_bytes = compute_packed_size(settings.probe_count, settings.class_count.bit_length())
+        self._rebuild_limit = max(1, MAX_CARRIED_BYTES // vote_bytes)
+        self._timing = environment.identity.timing
+        self._expiries: dict[int, float] = {}  # by voter: until when it counts toward that limit
         self._carried: Admissions = {}
         self._layouts: dict[int, Layout] = {}  # by aborted height, newest first
 
@@ -66,11 +81,19 @@ class VoteMigration:
     def handle_evidence(self, sender: int, reply: EvidenceReply) -> None:
         if (job := self._jobs.get(reply.voter)) is not None and job.heights is None:
             job.search.handle_reply(sender, reply)
-            self._clock.schedule_check(self._clock.now)
+            self._advance_job(reply.voter)
 
     def check_timeouts(self) -> None:
-        for voter in list(self._jobs):
-            self._advance_job(voter)
+        self._expiries = {
+            voter: expiry
+            for voter, expiry in self._expiries.items()
+            if self._clock.now < expiry and not self._holder.is_admitted(voter)
+        }
+        for voter, job in list(self._jobs.items()):
+            if job.heights and job.deadline == math.inf and self._holder.is_admitted(voter):
+                del self._jobs[voter]  # the voter or another holder was faster
+            else:
+                self._advance_job(voter)
 
     def _start_search(self, voter: int) -> VoteSearch:
         epoch = self._epoch
@@ -86,7 +109,8 @@ class VoteMigration:
         job = self._jobs[voter]
         if voter in self._carried or (self._select_vector(job) and self._rebuild_vote(voter, job)):
             del self._jobs[voter]
-            vote_id = self._carried.get(voter)
+            if (vote_id := self._carried.get(voter)) is None:
+                self._expiries.pop(voter, None)
             reply = CarryReply(self._epoch.height, voter, vote_id, job.silent_sources)
             self._outbox.send_message(job.requester, reply)
         else:
@@ -105,12 +129,23 @@ class VoteMigration:
 
     def _rebuild_vote(self, voter: int, job: _Job) -> bool:
         """Return whether the vote is dispersed, or has failed to be rebuilt at each height."""
+        if job.heights and job.deadline == math.inf:
+            if len(self._expiries) >= self._rebuild_limit:
+                return False
+            job.deadline = self._clock.now + self._timing.carry_timeout_seconds
+            self._expiries[voter] = self._clock.now + self._timing.demand_lease_seconds
         while job.heights and job.vote_id is not None:
             height_state = self._height_states.get_state(job.heights[0])
             assert height_state is not None  # it has the codec of the current round
             rebuild = height_state.reconstruction.rebuild_vote(voter, job.vote_id)
-            if rebuild.vote is None and rebuild.silent_sources is None:
-                return False
+            silent_sources = rebuild.silent_sources
+            if rebuild.vote is None and silent_sources is None:
+                if self._clock.now < job.deadline:
+                    return False
+                # Some holder answers pings, but sends no fragment.
+                silent_sources = rebuild.cell.rule.members - PeerSet.from_indices(
+                    rebuild.responders
+                )
             height_state.reconstruction.discard_rebuild(rebuild)  # a later request starts over
             if rebuild.vote is not None:
                 vector = height_state.codec.decode_slices(rebuild.vote[1])
@@ -119,7 +154,7 @@ class VoteMigration:
                 self._outbox.count_mark(Mark.VOTE_CARRIED)
                 self._carried[voter] = job.vote_id
                 break
-            assert rebuild.silent_sources is not None
-            job.silent_sources |= rebuild.silent_sources & self._epoch.registry.indices
+            assert silent_sources is not None
+            job.silent_sources |= silent_sources & self._epoch.registry.indices
             del job.heights[0]
         return True

@@ -5,14 +5,14 @@ holder to rebuild the vote from the fragments of the aborted attempts and to dis
 
 A search that fails names the old holders that were silent. While one of them is available, the
 search is inconclusive: the cell stays open, and the next holder searches. It is repeated for as
-long as any is silent, at once when one returns.
+long as any is silent, at once when one returns. A holder that makes no progress is replaced too.
 """
 
 import itertools
 import math
 from collections import defaultdict
 from collections.abc import Container
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
@@ -30,6 +30,10 @@ RETURNED_PERCENT = 2
 # An old holder that has failed since the abort counts as unreachable once the leader and this many
 # holders of the cell, or all that it reaches, have missed it.
 WITNESS_COUNT = 3
+# Each open request costs its holder work on every check, and one cell can have all voters.
+MAX_REQUESTS_PER_HOLDER = 64
+# Without any progress, this many holders in turn get a vote within the carry timeout.
+CARRIERS_PER_TIMEOUT = 3
 
 
 @dataclass
@@ -40,7 +44,6 @@ class _Failure:
     excused: PeerSet = NO_PEERS  # the sources that its request called unreachable
     repeat_time: float = -math.inf
     delay: float = 0.0
-    searchers: set[int] = field(default_factory=set)  # the next search is by another holder
 
 
 class MigrationTracker:
@@ -65,7 +68,11 @@ class MigrationTracker:
         self._resubmission_deadline = self._clock.now + self._timing.resubmission_timeout_seconds
         self._failures: dict[int, _Failure] = {}  # by voter
         self._requests: dict[int, PeerSet] = {}  # by voter: `unreachable` of the open request
-        self._concluded: set[int] = set()  # the voters whose search has had a definite result
+        self._carriers: dict[int, int] = {}  # by voter: the holder that searches or disperses
+        self._failed_carriers: defaultdict[int, set[int]] = defaultdict(set)  # by voter
+        self._replacement_time = -math.inf  # when stalled carriers were last replaced
+        self._admitted: set[int] = set()
+        self._concluded: set[int] = set()  # the voters whose search has had a result
         self._unproven: set[int] = set()  # those whose last search had silent sources
         # By old holder: the searchers that have missed it, and when the first one did.
         self._witnesses: defaultdict[int, set[int]] = defaultdict(set)
@@ -75,8 +82,8 @@ class MigrationTracker:
 
     def is_pending(self, admitted: Admissions) -> bool:
         """Return whether closing the cell now could drop a vote of an earlier attempt."""
-        return self._is_in_progress and any(
-            voter not in admitted and not self._is_vote_absent(voter) for voter in self._cell.voters
+        return self._epoch.attempt > 1 and any(
+            voter not in admitted and not self.is_slot_free(voter) for voter in self._cell.voters
         )
 
     def list_unsettled_voters(self, admitted: Admissions) -> list[int]:
@@ -89,8 +96,15 @@ class MigrationTracker:
         ]
 
     def is_slot_free(self, voter: int) -> bool:
-        """Return whether no vector of `voter` is expected from an earlier attempt."""
-        return not self._is_in_progress or self._is_vote_absent(voter)
+        """Return whether no vector of `voter` is expected from an earlier attempt.
+
+        The timeout ends only failed searches, and the wait for a running voter whose vote neither
+        it nor a holder can disperse. A queued vote is awaited however slow the links are.
+        """
+        if self._epoch.attempt == 1 or self._is_vote_absent(voter):
+            return True
+        has_upload_failed = self._is_uploading(voter) and voter in self._concluded
+        return not self._is_in_progress and (voter in self._failures or has_upload_failed)
 
     def may_hide_vote(self, voter: int) -> bool:
         """Return whether a silent holder can have a vector of `voter` that no search has found."""
@@ -114,22 +128,32 @@ class MigrationTracker:
             return
         detector, now = self._detector, self._clock.now
         self._start_time = min(self._start_time, now)
-        self._failures = {v: item for v, item in self._failures.items() if v not in admitted}
+        self._record_admissions(admitted)
         self._watch_silent_sources()
+        self._replace_stalled_carriers()
+        request_limit = MAX_REQUESTS_PER_HOLDER * len(self._cell.holders)
+        is_stalled = now >= self._find_stall_time()
         has_waited = now >= self._resubmission_deadline
         reachable = self._epoch.layout.reachable
         for voter in self._cell.voters:
             failure = self._failures.get(voter)
             if voter in admitted or (failure is not None and now < failure.repeat_time):
                 continue
+            is_queued = len(self._carriers) >= request_limit and voter not in self._carriers
+            if is_queued and voter not in claimants:
+                continue
             if (announcement := self._tracker.announced.get(voter)) is not None:
-                if detector.watch_peer(announcement[1]):
+                # A running voter can have lost its links to the holders.
+                needs_search = self._is_uploading(voter) and (
+                    voter in self._requests or (is_stalled and voter not in self._carriers)
+                )
+                if detector.watch_peer(announcement[1]) and not needs_search:
                     continue
             elif voter not in claimants and (
                 detector.watch_peer(voter) and voter in reachable and not has_waited
             ):
                 continue
-            self._request_vote(voter, set() if failure is None else failure.searchers)
+            self._request_vote(voter, self._failed_carriers.get(voter, set()))
 
     def handle_reply(self, sender: int, reply: CarryReply) -> None:
         if self._epoch.attempt == 1 or (voter := reply.voter) not in self._cell.voters:
@@ -137,6 +161,7 @@ class MigrationTracker:
         excused = self._requests.pop(voter, None)
         if reply.vote_id is not None:
             self._failures.pop(voter, None)
+            self._unproven.discard(voter)
             self._record_result(voter)
             announcement = self._tracker.announced.get(voter)
             if announcement is None or announcement[1] in self._detector.suspected:
@@ -149,6 +174,10 @@ class MigrationTracker:
     def _is_in_progress(self) -> bool:
         deadline = self._start_time + self._timing.carry_timeout_seconds
         return self._epoch.attempt > 1 and self._clock.now < deadline
+
+    def _is_uploading(self, voter: int) -> bool:
+        announcement = self._tracker.announced.get(voter)
+        return announcement is not None and announcement[1] == voter
 
     def _is_vote_absent(self, voter: int) -> bool:
         if (failure := self._failures.get(voter)) is None:
@@ -167,7 +196,7 @@ class MigrationTracker:
             return
         failure_time = self._failures[voter].repeat_time if voter in self._failures else None
         if self._retries.should_transmit((voter, failure_time), holder):
-            unreachable = self._unreachable
+            unreachable, self._carriers[voter] = self._unreachable, holder
             self._requests[voter] = self._requests.get(voter, unreachable) & unreachable
             self._outbox.send_message(holder, CarryRequest(self._epoch.height, voter, unreachable))
 
@@ -176,8 +205,11 @@ class MigrationTracker:
     ) -> None:
         now, failure = self._clock.now, self._failures.setdefault(voter, _Failure())
         failure.silent_sources, failure.excused = silent_sources, excused
-        failure.searchers.add(searcher)
-        self._unproven.add(voter)
+        self._carriers.pop(voter, None)
+        self._unproven.discard(voter)
+        if silent_sources:
+            self._unproven.add(voter)
+            self._failed_carriers[voter].add(searcher)
         for peer in silent_sources:
             self._witnesses[peer].add(searcher)
             if peer not in self._silence_times:  # it may have returned since the abort
@@ -185,21 +217,51 @@ class MigrationTracker:
                 self._unreachable -= PeerSet.from_indices([peer])
         failure.delay = max(2 * failure.delay, self._timing.tick_interval_seconds)
         failure.repeat_time = now + failure.delay if silent_sources else math.inf
-        if not silent_sources:
+        if self._is_vote_absent(voter):
             self._record_result(voter)
-        elif not self._is_vote_absent(voter):
+        else:
             self._outbox.count_mark(Mark.SEARCH_INCONCLUSIVE)
             if self._is_in_progress:
                 delay = min(failure.delay, self._timing.retry_delay_seconds)
                 failure.repeat_time = now + delay
         self._clock.schedule_check(now)
 
+    def _record_admissions(self, admitted: Admissions) -> None:
+        for voter in admitted.keys() - self._admitted:
+            self._carriers.pop(voter, None)
+            if voter not in self._failures:  # otherwise its vote is new in this attempt
+                self._record_progress()
+        self._admitted = set(admitted)
+        self._failures = {v: item for v, item in self._failures.items() if v not in admitted}
+
     def _record_result(self, voter: int) -> None:
-        """A carry-over that advances does not time out, however many votes it has."""
-        self._unproven.discard(voter)
         if voter not in self._concluded:
             self._concluded.add(voter)
-            self._start_time = max(self._start_time, self._clock.now)
+            self._record_progress()
+
+    def _record_progress(self) -> None:
+        """A carry-over that advances does not time out, however many votes it has."""
+        self._start_time = max(self._start_time, self._clock.now)
+
+    def _find_stall_time(self, start_time: float = -math.inf) -> float:
+        """Receipts postpone it only up to a limit, because they may be those of new votes."""
+        start_time, timeout = max(start_time, self._start_time), self._timing.carry_timeout_seconds
+        receipt_time = max(start_time, self._tracker.progress_time)
+        return min(start_time + timeout, receipt_time + timeout / CARRIERS_PER_TIMEOUT)
+
+    def _replace_stalled_carriers(self) -> None:
+        """A holder can answer pings, and yet be unable to fetch or to send fragments."""
+        deadline = self._find_stall_time(self._replacement_time)
+        if not self._carriers:
+            self._replacement_time = self._clock.now
+        elif self._clock.now >= deadline:
+            self._replacement_time = self._clock.now
+            for voter, holder in self._carriers.items():
+                self._failed_carriers[voter].add(holder)
+            for holder in set(self._carriers.values()):
+                self._outbox.count_mark(Mark.SEARCH_INCONCLUSIVE)
+                self._tracker.withdraw_announcements(holder, is_own=False)
+            self._carriers = {}
 
     def _watch_silent_sources(self) -> None:
         """Update `_unreachable`, and repeat the searches that a change concerns."""
@@ -231,5 +293,5 @@ class MigrationTracker:
         for failure in self._failures.values():
             if failure.silent_sources & sources:
                 failure.repeat_time, failure.delay = -math.inf, 0.0
-                self._start_time = max(self._start_time, self._clock.now)
+                self._record_progress()
         self._retries = self._detector.create_retries()

@@ -268,19 +268,20 @@ class FragmentReconstruction:
 
     def _select_holders(self, rebuild: Rebuild, sources: Iterable[int]) -> list[int]:
         """Return those to ask: as many as are needed and a few more, and one for each late one."""
-        spare_count = SPARE_FRAGMENT_COUNT
+        spare_count, timeout = SPARE_FRAGMENT_COUNT, self._detector.hedge_timeout_seconds
         if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
             spare_count = min(spare_count, math.ceil(rebuild.cell.slice_count / spare_count))
+        elif self._epoch.height < self._store.current_height:
+            # A carry-over rebuilds every vote, so spare fragments would saturate thin links.
+            spare_count, timeout = 0, self._timing.max_request_gap_seconds
         needed_count = rebuild.cell.slice_count + spare_count
         needed_count -= len(rebuild.fragments)
-        needed_count, pending = max(needed_count, spare_count), []
+        needed_count, pending = max(needed_count, spare_count, 1), []
         for peer in dict.fromkeys(sources):
             if peer not in rebuild.answered and self._detector.watch_peer(peer):
                 pending.append(peer)
                 request_time = rebuild.request_times.get(peer, self._clock.now)
-                if not self._clock.check_deadline(
-                    request_time + self._detector.hedge_timeout_seconds
-                ):
+                if not self._clock.check_deadline(request_time + timeout):
                     needed_count -= 1
                 if not needed_count:
                     break

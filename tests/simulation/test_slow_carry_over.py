@@ -1,0 +1,67 @@
+"""A carry-over that is slow, or that one holder cannot finish, drops no vote."""
+
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload
+from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.simulation.link import LinkClass
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tallynet.simulation.simulation import Simulation
+from tests.simulation.support import admit_votes, get_status, run_round, start_peers, submit_votes
+from tests.simulation.test_carry_over import TIMING, abort_attempt, start_fleet
+
+UPLINK_KBPS = 512
+
+
+def test_round_waits_for_a_carry_over_that_takes_minutes():
+    members = [build_member(i, UPLINK_KBPS, is_intermittent=i >= 5) for i in range(45)]
+    genesis = build_genesis(
+        Settings(probe_count=50_000, class_count=32_000, straggler_timeout_seconds=1.0), members
+    )
+    links = (LinkClass(1, UPLINK_KBPS, 20_000, 10),)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=TIMING, links=links))
+    servers, early_phones, late_phones = range(5), range(5, 23), range(23, 45)
+    start_peers(simulation, range(45))
+    for phone in early_phones:
+        admit_votes(simulation, [phone])
+    simulation.stop_peers(early_phones)
+    abort_attempt(simulation, 0)
+    for peer in (*servers, *late_phones):  # a quorum of small votes
+        simulation.clients[peer].set_vector(1, [-1] * 50_000)
+    submit_votes(simulation, [*servers, *late_phones])
+
+    assert set(early_phones) <= simulation.wait_for_round(1, 600).counted.keys()
+
+
+def test_another_holder_carries_the_vote_of_one_that_loses_its_large_messages():
+    simulation, servers, phones = start_fleet(12, 4, straggler_timeout_seconds=1.0)
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    status, cell = get_status(simulation, 0), simulation.chain.epoch.layout.cells[0]
+    roles = {status.cell_leader, status.proposer}
+    carrier = next(h for h in (next(cell.iterate_holders(p)) for p in phones) if h not in roles)
+
+    def drop_fragments(process, _destination, frame):
+        for index, message in enumerate(frame):
+            if process.index == carrier and type(message) in (StoreFragments, FragmentsReply):
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, drop_fragments)
+    abort_attempt(simulation, status.cell_leader)
+
+    assert set(phones) <= run_round(simulation, set(servers) - {carrier}).counted.keys()
+
+
+def test_vote_is_carried_over_for_a_running_voter_whose_uploads_are_lost():
+    simulation, servers, (voter,) = start_fleet(12, 1, straggler_timeout_seconds=1.0)
+    admit_votes(simulation, [voter])
+
+    def drop_upload(process, _destination, frame):
+        for index, message in enumerate(frame):
+            if process.index == voter and type(message) in (StoreFragments, Upload):
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, drop_upload)
+    abort_attempt(simulation, 0)
+
+    assert voter in run_round(simulation, servers).counted
