@@ -1,5 +1,6 @@
 """What a peer finds out about its disk at start."""
 
+import asyncio
 import contextlib
 import errno
 import os
@@ -10,7 +11,7 @@ import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
-from tallynet.protocol.interface import WriteBatch
+from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime import witness
 from tallynet.runtime.state_directory import open_storage
 from tests.runtime.databases import OWNER, ROWS, open_database, write_batch
@@ -62,14 +63,43 @@ async def test_renamed_directory_is_no_copy_and_a_copy_stays_one_until_a_commit(
 
 
 @run_async
-async def test_backup_of_an_earlier_release_is_a_restore(peer_path):
+async def test_state_without_its_witness_file_is_a_restore(peer_path):
+    await run_process(peer_path, commit_count=3)
+    new_path = peer_path.with_name("replacement")
+    shutil.copytree(peer_path / "state", new_path / "state")
+    assert await run_process(new_path) is DiskOrigin.RESTORED
+
+
+@run_async
+async def test_chmod_makes_no_copy(peer_path):
+    await run_process(peer_path, commit_count=3)
+    await asyncio.sleep(0.05)  # beyond the resolution of a ctime
+    (peer_path / "state" / witness.STAMP_NAME).chmod(0o600)
+    assert await run_process(peer_path) is DiskOrigin.CURRENT
+
+
+@run_async
+async def test_start_on_an_empty_disk_does_not_hide_a_later_restore(peer_path):
+    for has_backup in (True, False, True):
+        if has_backup:
+            shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
+        with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
+            storage.attach_witness(SERVER)
+            await write_batch(storage, WriteBatch({Key(Table.VOTE, 1): b"vote"}, {}))
+        shutil.rmtree(peer_path / "state")
+    assert storage.origin is DiskOrigin.RESTORED
+
+
+@pytest.mark.parametrize("restored_name", ["state", "."])
+@run_async
+async def test_backup_of_an_earlier_release_is_a_restore(peer_path, restored_name):
     shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
     for expected_origin in (DiskOrigin.UNVERIFIED, DiskOrigin.RESTORED):
         with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
             storage.attach_witness(SERVER)
             await write_batch(storage, WriteBatch(ROWS, {}))
         assert storage.origin is expected_origin
-        shutil.rmtree(peer_path / "state")
+        shutil.rmtree(peer_path / restored_name)
         shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
 
 

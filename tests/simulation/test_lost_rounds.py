@@ -12,7 +12,11 @@ from tests.simulation.support import (
     start_network,
     start_peers,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones, wipe_without_repair
+from tests.simulation.test_maintenance import (
+    replace_disk,
+    start_servers_and_phones,
+    wipe_without_repair,
+)
 
 ROUND_COUNT = 18  # round 16 is stored whole, and the others as deltas
 
@@ -93,3 +97,19 @@ def test_lost_tally_is_reported():
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
     assert list_lost_rounds(simulation) == ([], [1])
+
+
+def test_lost_tally_is_repaired_once_a_backup_brings_it_back():
+    simulation = start_servers_and_phones(5, 2)
+    run_round(simulation, range(7))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (1, 2, 3)}
+    wipe_without_repair(simulation, range(4))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert list_lost_rounds(simulation) == ([], [1])
+
+    for peer, backup in backups.items():
+        replace_disk(simulation, peer, backup)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    assert list_lost_rounds(simulation) == ([], [])

@@ -57,12 +57,14 @@ def test_reset_that_only_the_leader_sees_excludes_no_voter(kind):
     assert_late_vote_counts(simulation, voter, LATE_SECONDS - 3)
 
 
-def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter():
+@pytest.mark.parametrize("idle_seconds", [0, 60])
+def test_leader_that_returns_from_a_power_loss_waits_for_an_idle_voter(idle_seconds):
     simulation, voter = start_with_late_voter()
     leader = get_status(simulation, voter).cell_leader
     simulation.network.transports[leader].is_silent = True
     simulation.stop_peers([leader])
     start_peers(simulation, [leader])
+    simulation.scheduler.advance_time(idle_seconds)
     admit_votes(simulation, range(voter))
 
     assert_late_vote_counts(simulation, voter, LATE_SECONDS)

@@ -18,6 +18,7 @@ import os
 import struct
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
@@ -38,6 +39,12 @@ HOST_DIRECTORY = Path("/var/tmp")
 # if the record outlives its boot, as in a resumed snapshot of the machine once its clock is set.
 _BOOT_TIME = struct.Struct("<d")
 MAX_BOOT_TIME_CHANGE_SECONDS = 2.0
+
+
+class _Stamp(NamedTuple):
+    inode: int  # of the stamp file
+    ctime_ns: int
+    witness_inode: int  # 0 without a witness file
 
 
 def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
@@ -75,6 +82,8 @@ class Witness:
             inode = 0 if self._durable is None else os.fstat(self._durable).st_ino
             status = stamp_path.stat()
             self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode}"
+            records = map(_read_record, (self._durable, *self._external))
+            self._decided_height = max(record.decided_height for record in records)
             self._resources = resources.pop_all()
 
     def close(self) -> None:
@@ -85,25 +94,34 @@ class Witness:
 
     def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
         durable, volatile = _read_record(self._durable), _read_record(self._volatile)
+        external = max(map(_read_record, self._external), default=CommitRecord())
         if header.format_version < DATABASE_FORMAT_VERSION:
             # An earlier release updates no count. If it has continued from a backup, the
             # commits that the backup lacks no longer matter once their height is decided.
-            if durable.commit_count and decided_height <= durable.decided_height:
-                return DiskOrigin.RESTORED
-            # A whole directory of an earlier release may have been unpacked for another trial.
-            external = max(map(_read_record, self._external), default=CommitRecord())
-            is_repeated = external.commit_count and decided_height <= external.decided_height
-            return DiskOrigin.COPIED if is_repeated else DiskOrigin.UNVERIFIED
+            is_repeated = self.read_commit_count() and decided_height <= self._decided_height
+            return DiskOrigin.RESTORED if is_repeated else DiskOrigin.UNVERIFIED
         if header.commit_count < self.read_commit_count():
             return DiskOrigin.RESTORED
         if header.stamp not in ("", self.stamp):
-            return DiskOrigin.COPIED
-        # A process can end between a commit and its count.
-        is_counted = header.commit_count <= volatile.commit_count + 1
+            stored, actual = (
+                _Stamp(*map(int, text.split())) for text in (header.stamp, self.stamp)
+            )
+            # A move brings the witness file along. A `state/` that has arrived alone is a backup.
+            has_witness_file = stored.witness_inode and actual.witness_inode
+            is_alone = has_witness_file and not _is_counted(header, durable)
+            if is_alone and stored.ctime_ns != actual.ctime_ns:
+                return DiskOrigin.RESTORED
+            # `chmod` changes only the ctime, as does a restore in place, which the counts reveal.
+            has_same_inodes = stored._replace(ctime_ns=actual.ctime_ns) == actual
+            if not (has_same_inodes and external.commit_count and _is_counted(header, external)):
+                return DiskOrigin.COPIED
+        is_counted = _is_counted(header, volatile)
         has_record = self._volatile is not None and _is_of_this_boot(self._volatile)
         return DiskOrigin.CURRENT if has_record and is_counted else DiskOrigin.UNVERIFIED
 
     def write_record(self, record: CommitRecord) -> None:
+        """The height never falls, not even while the peer runs on an empty `state/`."""
+        record = record._replace(decided_height=max(record.decided_height, self._decided_height))
         if self._durable is not None:
             write_commit_record(self._durable, record)
         for descriptor in self._external:
@@ -112,6 +130,11 @@ class Witness:
             except OSError:  # its file system is full; an empty record proves nothing
                 with contextlib.suppress(OSError):
                     os.ftruncate(descriptor, 0)
+
+
+def _is_counted(header: Header, record: CommitRecord) -> bool:
+    """A process can end between a commit and its count."""
+    return header.commit_count <= record.commit_count + 1
 
 
 def _read_record(descriptor: int | None) -> CommitRecord:

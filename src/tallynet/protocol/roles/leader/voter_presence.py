@@ -110,7 +110,10 @@ class VoterPresence:
         # A voter that the last decision lists as unreachable pings the leader when it returns.
         missing -= self._unlisted
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
-        if self._clock.now < self._dial_deadline and not all(
+        dial_deadline = self._dial_deadline
+        if self._is_restarted:  # a voter checks its old connection only once it hears of a vote
+            dial_deadline = max(dial_deadline, voting_time + self._timing.redial_timeout_seconds)
+        if self._clock.now < dial_deadline and not all(
             members[voter].is_dialable or detector.was_heard(voter) for voter in missing
         ):
             return True

@@ -138,9 +138,9 @@ class Repair:
             self._handover_round = history.last_final_round
             for backfill in self._backfills:
                 backfill.restart_searches(includes_lost=True)
-            for height in self._lost:
-                queue.repeat_height(height)
-            self._lost = {}
+            self._repeat_lost_heights()
+        if self._lost and epoch.layout.repairers - previous.layout.repairers:
+            self._repeat_lost_heights()
         if len(epoch.registry.removed) > len(previous.registry.removed):  # its silence has ended
             for backfill in self._backfills:
                 backfill.restart_searches(includes_lost=False)
@@ -151,6 +151,7 @@ class Repair:
             self._end_job()
 
     def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
+        self._repeat_lost_heights()  # only a new process asks, and its disk may be a backup
         status = self._get_log_status(request.subject_height)
         reply = build_log_reply(self._disk, self._history.height, request, status)
         self._outbox.send_message(sender, reply)
@@ -175,6 +176,16 @@ class Repair:
                 self._job = self._start_job(height)
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
+
+    def _repeat_lost_heights(self) -> None:
+        """Search again: a server may have gained data since it answered that it had none."""
+        for height in self._lost:
+            self._queue.repeat_height(height)
+            self._height_states.unload_height(height)
+            self._clock.schedule_check(self._clock.now)
+        if self._job is not None and self._job.height in self._lost:
+            self._end_job()
+        self._lost = {}
 
     def _check_lost_bases(self) -> None:
         """Repair a height again once the labels that it needs have returned."""
