@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
@@ -179,7 +180,8 @@ class Attempt:
             cell_acceptor,
             router,
             self.relay.has_proposal,
-            is_restarted=not freshness.has_proof,
+            is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
+            is not AcceptorStatus.FRESH,
         )
         self._proposer = Proposer(
             environment,
