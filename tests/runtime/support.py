@@ -16,6 +16,7 @@ from tallynet.runtime.handshake import Authenticator
 from tallynet.runtime.keys import KeyPair, generate_operator_key, generate_peer_key
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.tasks import start_background_task
+from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
 from tests.cluster.support import reserve_ports
 
@@ -91,6 +92,7 @@ class Endpoint:
     refusals: list[int] = field(default_factory=list)  # those of `failures` that were refused
     reconnections: list[int] = field(default_factory=list)
     activities: list[int] = field(default_factory=list)
+    delays: list[SlowTransfer] = field(default_factory=list)
     transport: Transport = field(init=False)
 
 
@@ -118,6 +120,7 @@ async def start_endpoint(
         record_failure,
         endpoint.reconnections.append,
         endpoint.activities.append,
+        endpoint.delays.append,
         TransportLimits(**HANG_TIMEOUTS | limits),
     )
     await endpoint.transport.start()

@@ -1,5 +1,7 @@
 """A carry-over that is slow, or that one holder cannot finish, drops no vote."""
 
+import pytest
+
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.links import Pong
@@ -11,9 +13,11 @@ from tests.simulation.support import admit_votes, get_status, run_round, start_p
 from tests.simulation.test_carry_over import TIMING, abort_attempt, start_fleet
 
 UPLINK_KBPS = 512
+VOTE_BYTES = 94_000
 
 
-def test_round_waits_for_a_carry_over_that_takes_minutes():
+@pytest.mark.parametrize("are_voters_offline", [True, False])
+def test_round_waits_for_a_carry_over_that_takes_minutes(are_voters_offline):
     members = [build_member(i, UPLINK_KBPS, is_intermittent=i >= 5) for i in range(45)]
     genesis = build_genesis(
         Settings(probe_count=50_000, class_count=32_000, straggler_timeout_seconds=1.0), members
@@ -24,13 +28,24 @@ def test_round_waits_for_a_carry_over_that_takes_minutes():
     start_peers(simulation, range(45))
     for phone in early_phones:
         admit_votes(simulation, [phone])
-    simulation.stop_peers(early_phones)
+    if are_voters_offline:
+        simulation.stop_peers(early_phones)
+    fetched = []
+
+    def record_fetches(_process, _sender, frame):
+        for message in frame:
+            if type(message) is FragmentsReply and message.subject_height < message.height:
+                fetched.extend(message.fragments)
+
+    simulation.hooks.on_receive.append(record_fetches)
     abort_attempt(simulation, 0)
     for peer in (*servers, *late_phones):  # a quorum of small votes
         simulation.clients[peer].set_vector(1, [-1] * 50_000)
     submit_votes(simulation, [*servers, *late_phones])
 
     assert set(early_phones) <= simulation.wait_for_round(1, 600).counted.keys()
+    if are_voters_offline:
+        assert sum(len(fragment.data) for fragment in fetched) <= len(early_phones) * VOTE_BYTES
 
 
 def test_another_holder_carries_the_vote_of_one_that_loses_its_large_messages():

@@ -1,18 +1,25 @@
 """Uplinks on which one vote takes longer than the failure detector's timeout."""
 
+from collections import Counter
+
 import pytest
 
 from tallynet.protocol.genesis import Settings
+from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tests.simulation.support import start_peers, submit_votes
+from tests.simulation.support import get_status, start_peers, submit_votes
 
 PEER_COUNT = 8
 VOTE_BYTES = 94_000
+# A simulated uplink has one unbounded queue for all connections, here 40 s long at a delegate.
+SHARED_QUEUE_MARK = pytest.mark.xfail(
+    strict=True, reason="hang-6: a peer is suspected if its pong waits behind data for other peers"
+)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-6: pings wait behind data, which is then sent again")
 def test_round_on_thin_uplinks_repeats_no_transfer():
     genesis = build_genesis(Settings(), map(build_member, range(PEER_COUNT)))
     links = (LinkClass(1, 128, 100_000, 1),)
@@ -27,3 +34,46 @@ def test_round_on_thin_uplinks_repeats_no_transfer():
         return all(process.peer.last_final_round for process in simulation.list_processes())
 
     simulation.wait_until(is_final, 600, "round 1")
+
+
+def start_thin_network(peer_count, server_count):
+    members = [build_member(i, accepts_inbound=i < server_count) for i in range(peer_count)]
+    links = (LinkClass(1, 128, 100_000, 1),)
+    genesis = build_genesis(Settings(straggler_timeout_seconds=300), members)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links))
+    start_peers(simulation, range(peer_count))
+    return simulation
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "server_count"), [(5, 5), (8, 8), pytest.param(12, 5, marks=SHARED_QUEUE_MARK)]
+)
+def test_thin_uplinks_carry_each_fragment_once_and_keep_their_quorum(peer_count, server_count):
+    simulation, peers = start_thin_network(peer_count, server_count), range(peer_count)
+    copy_counts = Counter()
+
+    def count_fragments(_process, _sender, frame):
+        for message in frame:
+            if type(message) in (StoreFragments, FragmentsReply):
+                copy_counts.update((voter, index) for voter, _, index, _ in message.fragments)
+
+    def is_final():
+        statuses = [get_status(simulation, peer) for peer in peers]
+        assert "no_quorum" not in [status.cause for status in statuses]
+        return all(status.last_final_round for status in statuses)
+
+    simulation.hooks.on_receive.append(count_fragments)
+    submit_votes(simulation, peers)
+    simulation.wait_until(is_final, 600, "round 1")
+
+    assert set(copy_counts.values()) == {1}
+    assert simulation.wait_for_round(1, 1).counted.keys() == set(peers)
+
+
+def test_round_on_thin_uplinks_replaces_a_leader_that_pauses_during_its_transfers():
+    simulation = start_thin_network(PEER_COUNT, PEER_COUNT)
+    leader = get_status(simulation, 0).cell_leader
+    submit_votes(simulation, range(PEER_COUNT))
+    simulation.scheduler.call_later(5, simulation.nodes[leader].process.pause)
+
+    assert simulation.wait_for_round(1, 600).counted.keys() >= set(range(PEER_COUNT)) - {leader}

@@ -200,6 +200,15 @@ class Peer:
         if not self._is_write_stalled and peer not in self.conflicting_peers:
             self._detector.record_message(peer)
 
+    def handle_transfer_delay(
+        self, peer: int, seconds: float, is_inbound: bool, now: float
+    ) -> None:
+        """A transfer to or from `peer` has lasted `seconds` because a link is slow."""
+        self._clock.advance_time(now)
+        self._detector.delays.add_sample(peer, seconds)
+        if is_inbound:
+            self.handle_activity(peer, now)
+
     def handle_reconnection(self, peer: int, now: float) -> None:
         """`peer` is reachable, but messages to it may have been lost."""
         self.handle_connection_failure(peer, now)

@@ -14,7 +14,7 @@ has processed every frame.
 import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NoReturn, Protocol, cast
+from typing import NamedTuple, NoReturn, Protocol, cast
 
 from noise.connection import NoiseConnection
 
@@ -57,6 +57,15 @@ class TrafficCounters:
     failures: int = 0
 
 
+class TransferState(NamedTuple):
+    """Bytes count from the start of the connection."""
+
+    written_bytes: int = 0
+    delivered_bytes: int = 0  # acknowledged by the remote host
+    received_bytes: int = 0
+    is_receiving: bool = False  # whether a frame is incomplete
+
+
 class ConnectionOwner(Protocol):
     authenticator: Authenticator
     limits: TransportLimits
@@ -73,6 +82,9 @@ class ConnectionOwner(Protocol):
 
     def handle_partial_frame(self, connection: "Connection") -> None:
         """Another record of a long frame has arrived."""
+
+    def handle_partial_read(self, connection: "Connection") -> None:
+        """The received bytes end inside a frame."""
 
     def handle_close_request(self, connection: "Connection") -> None: ...
 
@@ -105,7 +117,8 @@ class Connection(asyncio.Protocol):
         self._handle_record: Callable[[bytes], None] = self._handle_request
         self._max_record_bytes = MAX_HANDSHAKE_RECORD_BYTES
         self._buffer = b""
-        self._written_bytes = 0
+        self._written_bytes = self._received_bytes = 0
+        self._is_timeout_extended = False
         self._in_transit = FramesInTransit()
         self._progress_bytes = 0
         self._has_preamble = False
@@ -144,6 +157,21 @@ class Connection(asyncio.Protocol):
     def read_tcp_state(self) -> TcpState:
         return read_tcp_state(self._stream)
 
+    def read_transfer_state(self) -> TransferState:
+        if self._has_ended:
+            return TransferState()
+        if not self.is_connected:
+            return TransferState(written_bytes=1)  # the SYN
+        sent = (self._written_bytes, self._count_delivered_bytes())
+        return TransferState(*sent, self._received_bytes, self._has_partial_frame())
+
+    def extend_timeouts(self, is_extended: bool) -> None:
+        was_extended, self._is_timeout_extended = self._is_timeout_extended, is_extended
+        if is_extended != was_extended and self.is_connected and not self._stream.is_closing():
+            limits = self._owner.limits
+            extension = limits.congestion_extension_seconds if is_extended else 0
+            set_user_timeout(self._stream, limits.unacknowledged_timeout_seconds + extension)
+
     def close_gracefully(self) -> None:
         if not self.is_closing:
             self.is_closing = True
@@ -163,7 +191,7 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._stream = cast(asyncio.Transport, transport)
         self._dial_task = None
-        self.is_connected = True
+        self.is_connected, self._is_timeout_extended = True, False
         if self._has_ended:
             self._stream.abort()
             return
@@ -182,14 +210,17 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._owner.counters.received_bytes += len(data)
         self._progress_bytes += len(data)
+        self._received_bytes += len(data)
         if self._buffer:
             data = self._buffer + data
         try:
             self._buffer = self._consume_records(data)
         except WireError as error:
             self._reject_connection(error)
-        if self._timer is None and self._has_partial_frame():
-            self._start_progress_timer()
+        if self._has_partial_frame():
+            self._owner.handle_partial_read(self)
+            if self._timer is None:
+                self._start_progress_timer()
 
     def eof_received(self) -> None:
         self.has_received_eof = True
@@ -322,8 +353,16 @@ class Connection(asyncio.Protocol):
 
     def _start_timeout(self, timeout_seconds: float, phase: str) -> None:
         self._cancel_timer()
-        failure = f"{phase} timeout after {timeout_seconds:g} s"
-        self._timer = self._loop.call_later(timeout_seconds, self._end_connection, failure)
+        limit_seconds = timeout_seconds + self._owner.limits.congestion_extension_seconds
+
+        def handle_timeout(elapsed_seconds: float) -> None:
+            next_seconds = elapsed_seconds + timeout_seconds
+            if self._is_timeout_extended and next_seconds <= limit_seconds:
+                self._timer = self._loop.call_later(timeout_seconds, handle_timeout, next_seconds)
+            else:
+                self._end_connection(f"{phase} timeout after {elapsed_seconds:g} s")
+
+        self._timer = self._loop.call_later(timeout_seconds, handle_timeout, timeout_seconds)
 
     def _cancel_timer(self) -> None:
         if self._timer is not None:

@@ -29,6 +29,7 @@ from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusi
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
+from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
 
 WRITE_RETRY_SECONDS = 1.0
@@ -76,6 +77,7 @@ class Driver(PeerDriver):
             self._report_failure,
             self._report_reconnection,
             self._report_activity,
+            self._report_delay,
             TransportLimits(),
             directory.contacts,
         )
@@ -203,6 +205,9 @@ class Driver(PeerDriver):
 
     def _report_activity(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_activity, peer))
+
+    def _report_delay(self, transfer: SlowTransfer) -> None:
+        self._report_event(partial(self.peer.handle_transfer_delay, *transfer))
 
     def _report_reconnection(self, peer: int) -> None:
         self._report_event(partial(self.peer.handle_reconnection, peer))

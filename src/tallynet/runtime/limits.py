@@ -15,6 +15,8 @@ class TransportLimits:
     handshake_timeout_seconds: float = 20.0
     # TCP_USER_TIMEOUT. Without it, a healed partition waits for TCP's exponential backoff.
     unacknowledged_timeout_seconds: float = 15.0
+    # Added to it while this peer's own uplink is congested, and so drops retransmissions.
+    congestion_extension_seconds: float = 30.0
     # An incomplete frame must grow by `frame_progress_bytes` in each `frame_progress_seconds`.
     frame_progress_seconds: float = 60.0
     frame_progress_bytes: int = 4_096

@@ -20,6 +20,7 @@ from dataclasses import dataclass, field
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member
+from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.event_loop import start_server
@@ -30,6 +31,7 @@ from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
+from tallynet.runtime.transfer_monitor import SlowTransfer, TransferMonitor
 
 LISTEN_BACKLOG = 1_024
 _ID_BYTES = 4  # of each half of a link id
@@ -74,6 +76,7 @@ class Transport:
     been lost. With `is_refused`, its host has refused a dial.
     `report_reconnection(peer)` means that frames may have been lost, but the peer is reachable.
     `report_activity(peer)` means that a long frame is arriving, which delays the peer's others.
+    `report_delay(transfer)` is repeated while a slow link delays the frames to or from a peer.
     `contacts` can be dialled before the registry lists them.
     """
 
@@ -84,6 +87,7 @@ class Transport:
         report_failure: Callable[[int, bool], None],
         report_reconnection: Callable[[int], None],
         report_activity: Callable[[int], None],
+        report_delay: Callable[[SlowTransfer], None],
         limits: TransportLimits,
         contacts: Iterable[Member] = (),
     ) -> None:
@@ -96,6 +100,7 @@ class Transport:
         self._report_failure = report_failure
         self._report_reconnection = report_reconnection
         self._report_activity = report_activity
+        self._transfers = TransferMonitor(report_delay)
         self._contacts = {contact.index: contact for contact in contacts}
         self._links: dict[int, _Link] = {}
         is_dialable = authenticator.member.is_dialable
@@ -187,11 +192,13 @@ class Transport:
         if len(frame) > min(MAX_FRAME_BYTES, free_bytes):
             self._fail_link(link, f"a frame of {len(frame)} bytes exceeds the send queue's limit")
         elif sender and not sender.is_closing:
-            sender.send_frame(frame)
+            self._write_frame(sender, frame)
         else:
             link.queue.append(frame)
             link.queued_bytes += len(frame)
             self._advance_link(link)
+            if link.dial is not None:
+                self._transfers.watch_connection(link.dial, len(frame) > LARGE_FRAME_BYTES)
         if self._unsent_bytes_bound > (limit := self.limits.total_queued_bytes):
             self._unsent_bytes_bound = self._fail_largest_buffers(
                 _Link.count_unsent_bytes, limit, "send queue"
@@ -265,6 +272,10 @@ class Transport:
                 _Link.count_incomplete_frame_bytes, limit, "incomplete frame"
             )
 
+    def handle_partial_read(self, connection: Connection) -> None:
+        if connection not in self._inbound_handshakes:
+            self._transfers.watch_connection(connection, is_large=True)
+
     def handle_exclusion(self, exclusion: Exclusion) -> None:
         self.exclusion = exclusion
         self._next_dial_time = time.monotonic() + self.limits.excluded_dial_delay_seconds
@@ -291,6 +302,10 @@ class Transport:
             if connection in connections:
                 connections.remove(connection)
         self._advance_link(link)
+
+    def _write_frame(self, connection: Connection, frame: bytes) -> None:
+        connection.send_frame(frame)
+        self._transfers.watch_connection(connection, len(frame) > LARGE_FRAME_BYTES)
 
     def _generate_link_id(self) -> bytes:
         return self._process_id + os.urandom(_ID_BYTES)
@@ -346,6 +361,7 @@ class Transport:
         """After a partition, a dial succeeds within a second, and TCP's backoff takes up to 6."""
         if (
             link.established
+            and not self._transfers.is_congested
             and link.established[0].read_tcp_state().timeout_count > STALLED_TIMEOUT_COUNT
             and self._find_dialable_member(link.peer) is not None
         ):
@@ -381,7 +397,7 @@ class Transport:
         if link.established:
             if not link.established[0].is_closing:
                 for frame in link.queue:
-                    link.established[0].send_frame(frame)
+                    self._write_frame(link.established[0], frame)
                 link.queue.clear()
                 link.queued_bytes = 0
         elif link.queue:

@@ -9,6 +9,7 @@ from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.path_monitor import RECENT_ACKNOWLEDGEMENT_SECONDS, STALLED_TIMEOUT_COUNT
+from tallynet.runtime.transfer_monitor import CHECK_INTERVAL_SECONDS, MIN_DELAY_SECONDS
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
 from tallynet.simulation.node import Process
@@ -51,6 +52,7 @@ class _Socket:
     delivered_bytes: int = 0
     use_time: float = 0.0
     arrival_time: float = 0.0
+    check_time: float = 0.0  # the earliest for the next report of a slow transfer
     burst: tuple[float, int, float] = (0, 0, -1e9)  # slow start: start, bytes, last departure
 
 
@@ -233,6 +235,7 @@ class Transport:
             self._send_lost_packet(RETRANSMISSION, byte_count // packet_count)
             is_last = self._network.random.random() * packet_count < 1
             departure_time += 2 * delay + is_last * MIN_RETRANSMISSION_SECONDS
+        self._schedule_checks(socket, frame, departure_time)
         socket.arrival_time = self._network.compute_arrival_time(
             frame, departure_time + delay, socket.arrival_time
         )
@@ -255,6 +258,25 @@ class Transport:
         last_time = max(departure, start_time + round_trip_count * round_trip, last_time)
         socket.burst = (start_time, burst_bytes, last_time)
         return last_time
+
+    def _schedule_checks(self, socket: _Socket, frame: Frame, end_time: float) -> None:
+        """Do the work of `TransferMonitor` for a frame that a link queues until `end_time`."""
+        now = self._scheduler.now
+        while (time := max(socket.check_time, now + MIN_DELAY_SECONDS)) < end_time:
+            socket.check_time = time + CHECK_INTERVAL_SECONDS
+            self._scheduler.call_later(time - now, self._report_delay, socket, frame, time - now)
+
+    def _report_delay(self, socket: _Socket, frame: Frame, seconds: float) -> None:
+        if not (socket.is_open and self._can_deliver(socket.peer, frame)) or socket.backlog:
+            return
+        observers = [(self.process, socket.peer.index, False)]
+        if len(frame.data) > SEGMENT_BYTES:
+            observers.append((socket.peer.process, self.index, True))
+        for process, peer, is_inbound in observers:
+            if process is not None:
+                process.add_event(
+                    "delay", process.peer.handle_transfer_delay, peer, seconds, is_inbound
+                )
 
     def _report_record(self, socket: _Socket) -> None:
         process = socket.peer.process
@@ -280,6 +302,7 @@ class Transport:
             other.use_time = now
             spread_seconds = byte_count * self.link.uplink_seconds_per_byte
             delivery_time = remote.link.receive_packets(now, byte_count, spread_seconds)
+            self._schedule_checks(socket, frame, delivery_time)
             count = (packet_count + 1) // 2
             acknowledgements = (count * HEADER_BYTES, count)
             remote.link.send_packets(now, *acknowledgements)

@@ -26,6 +26,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.path_checks import PADDING, PathChecks
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
+from tallynet.protocol.environment.transfer_delays import TransferDelays
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.links import Ping, Pong
 
@@ -68,6 +69,7 @@ class FailureDetector:
         self._timing = environment.identity.timing
         self._get_height = get_height
         self.suspected = NO_PEERS
+        self.delays = TransferDelays(self._clock)
         self._refusing = NO_PEERS
         self._watches: dict[int, _Watch] = {}
         self._overdue: set[int] = set()  # watched, and not suspected yet
@@ -168,7 +170,9 @@ class FailureDetector:
             if not self._clock.check_deadline(ping_time):
                 return True
             self._ping_watched_peer(peer, watch)
-        if not self._clock.check_deadline(watch.first_ping_time + timeout):
+        if not self._clock.check_deadline(
+            watch.first_ping_time + timeout + self.delays.get_delay(peer)
+        ):
             return True
         if len(self._overdue) >= MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE:
             return True
@@ -324,7 +328,8 @@ class FailureDetector:
                 del self._watches[peer]
                 self._overdue.discard(peer)
                 continue
-            if now >= watch.suspicion_time and peer not in self.suspected:
+            is_late = now >= watch.suspicion_time + self.delays.get_delay(peer)
+            if is_late and peer not in self.suspected:
                 self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             if now >= watch.ping_time:
                 self._ping_watched_peer(peer, watch)
@@ -353,7 +358,7 @@ class FailureDetector:
         watch.suspicion_time = min(
             watch.suspicion_time, max(watch.first_ping_time, watch.resume_time) + timeout
         )
-        self._clock.schedule_check(watch.suspicion_time)
+        self._clock.schedule_check(watch.suspicion_time + self.delays.get_delay(peer))
 
     def _ping_watched_peer(self, peer: int, watch: _Watch) -> None:
         now, timeout = self._clock.now, self._timing.ping_timeout_seconds
@@ -368,9 +373,8 @@ class FailureDetector:
         lease = self._timing.demand_lease_seconds
         start_time = self._return_times.get(peer, -math.inf) + lease
         is_current = start_time <= self._clock.now < self._report_time + lease
-        was_heard = self.was_heard_since(
-            peer, self._report_time - self._timing.ping_interval_seconds
-        )
+        silence_seconds = self._timing.ping_interval_seconds + self.delays.get_delay(peer)
+        was_heard = self.was_heard_since(peer, self._report_time - silence_seconds)
         if is_current and not was_heard and peer not in self.suspected:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)
 

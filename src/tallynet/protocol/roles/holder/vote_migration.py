@@ -84,10 +84,11 @@ class VoteMigration:
             self._advance_job(reply.voter)
 
     def check_timeouts(self) -> None:
+        delay = self._detector.delays.find_max_delay(self._cell.holders)
         self._expiries = {
             voter: expiry
             for voter, expiry in self._expiries.items()
-            if self._clock.now < expiry and not self._holder.is_admitted(voter)
+            if self._clock.now < expiry + delay and not self._holder.is_admitted(voter)
         }
         for voter, job in list(self._jobs.items()):
             if job.heights and job.deadline == math.inf and self._holder.is_admitted(voter):
@@ -140,12 +141,12 @@ class VoteMigration:
             rebuild = height_state.reconstruction.rebuild_vote(voter, job.vote_id)
             silent_sources = rebuild.silent_sources
             if rebuild.vote is None and silent_sources is None:
-                if self._clock.now < job.deadline:
+                # The deadline is for a holder that answers pings, but sends no fragment.
+                responders = PeerSet.from_indices(rebuild.responders)
+                silent_sources = rebuild.cell.rule.members - responders
+                is_slow = self._detector.delays.find_max_delay(silent_sources) > 0
+                if is_slow or self._clock.now < job.deadline:
                     return False
-                # Some holder answers pings, but sends no fragment.
-                silent_sources = rebuild.cell.rule.members - PeerSet.from_indices(
-                    rebuild.responders
-                )
             height_state.reconstruction.discard_rebuild(rebuild)  # a later request starts over
             if rebuild.vote is not None:
                 vector = height_state.codec.decode_slices(rebuild.vote[1])

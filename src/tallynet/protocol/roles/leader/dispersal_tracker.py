@@ -114,6 +114,9 @@ class DispersalTracker:
 
     def request_missing_fragments(self, admitted: Admissions) -> None:
         self._update_placements()
+        # A delegate on a slow link disperses its share of the pending votes one after the other.
+        if queue_delay := self._detector.delays.find_max_delay(holders := self._cell.holders):
+            queue_delay *= math.ceil(len(self.list_pending_voters(admitted)) / len(holders))
         for voter, (vote_id, announcer) in self.announced.items():
             if voter in admitted or self._check_vote(voter):
                 continue
@@ -123,6 +126,7 @@ class DispersalTracker:
             timeout = self._timing.transfer_timeout_seconds
             if receipts.own_bitmap:
                 timeout = self._timing.receipt_timeout_seconds
+            timeout += max(queue_delay, self._detector.delays.get_delay(announcer))
             is_stalled = self._clock.now > receipts.progress_time + timeout
             # The backoff starts again once many holders have returned or stored their fragments.
             counts = (len(self._unreachable), receipts.own_bitmap.bit_count())

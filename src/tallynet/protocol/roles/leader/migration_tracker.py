@@ -172,8 +172,12 @@ class MigrationTracker:
 
     @property
     def _is_in_progress(self) -> bool:
-        deadline = self._start_time + self._timing.carry_timeout_seconds
+        deadline = self._start_time + self._compute_timeout()
         return self._epoch.attempt > 1 and self._clock.now < deadline
+
+    def _compute_timeout(self) -> float:
+        delay = self._detector.delays.find_max_delay(self._cell.holders)
+        return self._timing.carry_timeout_seconds + CARRIERS_PER_TIMEOUT * delay
 
     def _is_uploading(self, voter: int) -> bool:
         announcement = self._tracker.announced.get(voter)
@@ -245,7 +249,7 @@ class MigrationTracker:
 
     def _find_stall_time(self, start_time: float = -math.inf) -> float:
         """Receipts postpone it only up to a limit, because they may be those of new votes."""
-        start_time, timeout = max(start_time, self._start_time), self._timing.carry_timeout_seconds
+        start_time, timeout = max(start_time, self._start_time), self._compute_timeout()
         receipt_time = max(start_time, self._tracker.progress_time)
         return min(start_time + timeout, receipt_time + timeout / CARRIERS_PER_TIMEOUT)
 

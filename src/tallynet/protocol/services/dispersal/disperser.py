@@ -212,8 +212,9 @@ class Disperser:
             return
         self._detector.adopt_suspicions(request.unreachable)
         # A fragment that may still be in transit is not sent again.
+        delay = self._timing.pull_delay_seconds + self._detector.delays.find_max_delay(holders)
         is_settled = not (dispersal.queued_count or dispersal in self._batch) and (
-            self._clock.now >= dispersal.sent_time + self._timing.pull_delay_seconds
+            self._clock.now >= dispersal.sent_time + delay
         )
         for fragment_index, holder in request.placements.items():
             if fragment_index >= len(holders) or holder not in self._cell.rule.members:

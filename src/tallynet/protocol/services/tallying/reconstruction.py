@@ -127,8 +127,12 @@ class FragmentReconstruction:
             refusals.handle_exhaustion()
             return silent_sources
         self._sources[key] = source
-        if self._detector.watch_peer(source) and self._retries.should_transmit(
-            (voter, fragment_index, refusals.pass_count), source
+        # On a slow link, the fragment may still be in transit from its dispersal.
+        is_due = self._clock.now >= request_time + self._detector.delays.get_delay(source)
+        if (
+            self._detector.watch_peer(source)
+            and is_due
+            and self._retries.should_transmit((voter, fragment_index, refusals.pass_count), source)
         ):
             request = RestoreRequest(
                 self._store.current_height,
@@ -255,8 +259,9 @@ class FragmentReconstruction:
             pending = self._select_holders(rebuild, sources)
             for peer in pending:
                 rebuild.request_times.setdefault(peer, self._clock.now)
+                delay = self._detector.delays.get_delay(peer)
                 if rebuild.retries.should_transmit(
-                    peer, peer, self._timing.transfer_timeout_seconds
+                    peer, peer, self._timing.transfer_timeout_seconds + delay
                 ):
                     self._outbox.send_message(peer, request)
                     if peer not in rebuild.cell.rule.members:
@@ -281,7 +286,8 @@ class FragmentReconstruction:
             if peer not in rebuild.answered and self._detector.watch_peer(peer):
                 pending.append(peer)
                 request_time = rebuild.request_times.get(peer, self._clock.now)
-                if not self._clock.check_deadline(request_time + timeout):
+                delay = self._detector.delays.get_delay(peer)
+                if not self._clock.check_deadline(request_time + timeout + delay):
                     needed_count -= 1
                 if not needed_count:
                     break
