@@ -24,7 +24,9 @@ class PeerParts:
         identity = Identity(0, 0, members[0], self.settings, self.timing)
         self.environment = Environment(identity, self.clock, self.outbox)
         self.history = History(Genesis(self.settings, b"", members), self.disk)
-        self.detector = FailureDetector(self.environment, lambda: self.history.height)
+        self.detector = FailureDetector(
+            self.environment, lambda: self.history.height, is_server=lambda _: True
+        )
 
     def begin_check(self, now):
         self.clock.advance_time(now)

@@ -3,7 +3,10 @@
 import pytest
 
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.dispersal import Receipts
 from tallynet.protocol.messages.history import HistoryPage, LabelsReply
+from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     get_status,
@@ -100,3 +103,18 @@ def test_peer_with_any_role_that_receives_no_full_sized_packet_causes_no_abort(p
 
     simulation.wait_for_round(1, 110)
     assert list_abort_reasons(simulation) == []
+
+
+def test_phones_that_wait_for_a_server_exchange_no_padding():
+    members = [build_member(index, accepts_inbound=index < 3) for index in range(10)]
+    simulation, peers = start_network(members, FIXED_RATES), set()
+
+    def record_padding(process, destination, messages):
+        if any(type(message) in (Ping, Pong) and message.padding for message in messages):
+            peers.update((process.index, destination))
+
+    simulation.hooks.on_send.append(record_padding)
+    simulation.network.lost_types.add(Receipts)
+    submit_votes(simulation, range(10))
+    simulation.scheduler.advance_time(60)
+    assert peers == {0, 1, 2}

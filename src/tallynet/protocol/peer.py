@@ -104,7 +104,11 @@ class Peer:
         def get_height() -> int:
             return history.height
 
-        self._detector = detector = FailureDetector(environment, get_height)
+        def is_server(peer: int) -> bool:
+            members = history.epoch.registry.members
+            return peer in members and members[peer].is_dialable
+
+        self._detector = detector = FailureDetector(environment, get_height, is_server)
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)

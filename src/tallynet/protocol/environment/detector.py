@@ -62,7 +62,12 @@ class Disconnection(NamedTuple):
 
 
 class FailureDetector:
-    def __init__(self, environment: Environment, get_height: Callable[[], int]) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        get_height: Callable[[], int],
+        is_server: Callable[[int], bool],
+    ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
@@ -81,7 +86,7 @@ class FailureDetector:
         self._disconnections: dict[int, Disconnection] = {}
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
-        self._path_checks = PathChecks(environment)
+        self._path_checks = PathChecks(environment, is_server)
         self._flapping: set[int] = set()  # their paths are checked once they are watched
         self._impaired_times: dict[int, float] = {}  # of the last message that counted as silence
         self._sessions: Counter[int] = Counter()
@@ -254,9 +259,8 @@ class FailureDetector:
     def set_label_state(self, has_labels: bool) -> None:
         self._has_labels = has_labels
 
-    def send_ping(self, peer: int) -> None:
+    def send_ping(self, peer: int, padding: bytes = b"") -> None:
         self.start_round_trip(peer)
-        padding = self._path_checks.record_ping(peer)
         ping = Ping(self._get_height(), peer in self.suspected, padding=padding)
         self._outbox.send_message(peer, ping)
 
@@ -290,8 +294,8 @@ class FailureDetector:
 
     def record_message(self, sender: int) -> None:
         is_unchecked = sender in self._path_checks.unanswered and sender in self.suspected
-        if is_unchecked and self._path_checks.should_repeat_ping(sender):
-            self.send_ping(sender)
+        if is_unchecked and self._path_checks.repeat_check(sender):
+            self.send_ping(sender, PADDING)
         if is_unchecked or sender in self._lagging:
             self._impaired_times[sender] = self._clock.now
             return
@@ -339,7 +343,7 @@ class FailureDetector:
     def _check_path(self, peer: int) -> None:
         if self._path_checks.start_check(peer):
             self._outbox.count_mark(Mark.PATH_CHECKED)
-            self.send_ping(peer)
+            self.send_ping(peer, PADDING)
 
     def _is_nearly_suspected(self, peer: int) -> bool:
         watch = self._watches.get(peer)

@@ -3,9 +3,13 @@
 Handshakes and pings pass such a path, so each redial would clear a suspicion. A *check* is a padded
 ping, whose pong is padded too. It has no timeout, since it can wait behind data on a slow link. On
 such a path it stalls the connection, which causes a suspicion that only its pong can clear.
+
+Only servers check each other, and they repeat a check with backoff: padding for each phone, or in
+each ping, would keep an overloaded server overloaded.
 """
 
 import math
+from collections.abc import Callable
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
@@ -14,29 +18,32 @@ PADDING = bytes(1_500)  # exceeds the payload of one Ethernet packet
 
 
 class PathChecks:
-    def __init__(self, environment: Environment) -> None:
+    def __init__(self, environment: Environment, is_server: Callable[[int], bool]) -> None:
         self._clock = environment.clock
+        self._index = environment.identity.index
         self._timing = environment.identity.timing
+        self._is_server = is_server
         self.unanswered = NO_PEERS
-        self._ping_times: dict[int, float] = {}  # of the last padded ping
+        self._pings: dict[int, tuple[float, float]] = {}  # by peer: the last time and retry delay
 
     def start_check(self, peer: int) -> bool:
-        """Return whether a padded ping is due, which it is not soon after another one."""
-        interval = self._timing.path_check_interval_seconds
-        if is_due := self._clock.now >= self._ping_times.get(peer, -math.inf) + interval:
-            self.unanswered |= PeerSet.from_indices([peer])
+        """Return whether to send a padded ping, which is not due soon after another one."""
+        time, _ = self._pings.get(peer, (-math.inf, 0))
+        if self._clock.now < time + self._timing.path_check_interval_seconds:
+            return False
+        if not (self._is_server(self._index) and self._is_server(peer)):
+            return False
+        self.unanswered |= PeerSet.from_indices([peer])
+        self._pings[peer] = (self._clock.now, self._timing.retry_delay_seconds)
+        return True
+
+    def repeat_check(self, peer: int) -> bool:
+        """Return whether to send the unanswered padded ping again."""
+        time, delay = self._pings[peer]
+        if is_due := self._clock.now >= time + delay:
+            delay = min(2 * delay, self._timing.path_check_interval_seconds)
+            self._pings[peer] = (self._clock.now, delay)
         return is_due
-
-    def should_repeat_ping(self, peer: int) -> bool:
-        delay = self._timing.ping_interval_seconds
-        return peer in self.unanswered and self._clock.now >= self._ping_times[peer] + delay
-
-    def record_ping(self, peer: int) -> bytes:
-        """Return the padding of a ping that is sent to `peer` now."""
-        if peer not in self.unanswered:
-            return b""
-        self._ping_times[peer] = self._clock.now
-        return PADDING
 
     def finish_check(self, peer: int) -> None:
         self.unanswered -= PeerSet.from_indices([peer])
