@@ -49,7 +49,6 @@ def test_abort_replaces_the_holders_that_are_cut_off_from_their_cell():
     assert len(list_abort_reasons(simulation)) <= 2
 
 
-@pytest.mark.xfail(strict=True, reason="hang-7: phones do not connect to the spare relay")
 def test_large_proposal_reaches_the_outbound_only_children_of_lost_relays():
     simulation = start_mixed_fleet(
         18, 60, probe_count=400, class_count=32_000, relay_chunk_bytes=16
@@ -63,12 +62,33 @@ def test_large_proposal_reaches_the_outbound_only_children_of_lost_relays():
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-8: a bypass never uses the standby relay")
-def test_proposal_reaches_the_outbound_only_children_of_relays_that_they_cannot_reach():
+def start_fleet_with_unreachable_relays():
     simulation = start_mixed_fleet(24, 60, relay_fanout=3)
     layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
     phones = set(range(24, 60))
     relays = {layout.ranked[layout.get_parent_node(layout.get_node(peer))] for peer in phones}
     cut_links(simulation, relays - {status.proposer, status.cell_leader}, phones)
+    return simulation
+
+
+def test_proposal_reaches_the_outbound_only_children_of_relays_that_they_cannot_reach():
+    simulation = start_fleet_with_unreachable_relays()
     submit_votes(simulation, range(60))
+    simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+
+def test_heartbeats_count_the_children_that_reach_only_a_substitute():
+    simulation = start_fleet_with_unreachable_relays()
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert not any(process.peer.lacks_quorum for process in simulation.list_processes())
+
+
+@pytest.mark.parametrize("server_count", [8, 20])
+def test_quorum_includes_a_single_child_that_its_relay_misses(server_count):
+    simulation = start_mixed_fleet(server_count, 20, relay_fanout=3, quorum_percent=100)
+    layout = simulation.chain.epoch.layout
+    child, relay = layout.ranked[15], layout.ranked[layout.get_parent_node(15)]
+    admit_votes(simulation, [child])
+    cut_links(simulation, [relay], [child])
+    submit_votes(simulation, set(range(20)) - {child})
     simulation.wait_for_round(1, TIMEOUT_SECONDS)

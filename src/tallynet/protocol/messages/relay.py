@@ -21,6 +21,8 @@ class RelayRequest(AttemptMessage, tag=28):
     entry_hash: bytes = b""
     # The proposer repeats one request of a ballot under higher numbers to get new answers.
     poll_number: Natural = 0
+    # So many further servers may take a child node whose reply lacks any acceptor of its subtree.
+    fallback_count: Natural = 0
 
 
 class RelayChunk(AttemptMessage, tag=32):

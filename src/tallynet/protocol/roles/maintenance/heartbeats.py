@@ -7,9 +7,11 @@ subtree, and the replies bring the root's count back down. See journal/status.md
 
 import itertools
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import reduce
 from random import Random
 from typing import NamedTuple
 
@@ -265,16 +267,9 @@ class Heartbeats:
         if owner in suspected and not layout.get_child_nodes(child):
             return NO_PEERS
         if reports := self._list_reports(served, child):
-            # As in a broadcast, a substitute serves the node only in place of a failed owner.
-            sender = max(
-                reports,
-                key=lambda peer: (
-                    peer not in suspected,
-                    peer == owner,
-                    len(reports[peer].positions),
-                ),
-            )
-            return reports[sender].positions
+            # A child that does not reach the owner reports to a substitute.
+            senders = [peer for peer in reports if peer not in suspected] or reports
+            return reduce(operator.or_, (reports[peer].positions for peer in senders))
         if self._clock.now >= served.report_deadline:
             return NO_PEERS
         return Subset.from_subtree(layout, child).pack_set(layout.reachable)

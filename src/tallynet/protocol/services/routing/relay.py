@@ -40,6 +40,8 @@ POLL_REPLY_DELAY_SHARE = 0.5  # of the time that a Prepare has taken so far, if 
 PROGRESS_REPLY_DELAY_SECONDS = 1.0
 # With more chunks, a standby that serves two nodes is slower than a spare that must connect first.
 LARGE_CHUNK_COUNT = 24
+# Each broadcast that ends without a quorum doubles the `fallback_count` of the next, up to this.
+MAX_FALLBACK_COUNT = 8
 
 
 @dataclass
@@ -53,6 +55,7 @@ class _Broadcast:
     pending_nodes: set[int]  # the children that have not completed, and `node` for its owner
     retries: Retries
     poll_number: int
+    fallback_count: int
     shared_suspicions: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
     evidence: HandoverEvidence = NO_EVIDENCE
@@ -66,7 +69,9 @@ class _Broadcast:
     chunk_counts: dict[int, int] = field(default_factory=dict)  # by child node, as last reported
     # Children that probably have the proposal. They get chunks only after a reply that lacks some.
     withheld_nodes: set[int] = field(default_factory=set)
-    bypassed_nodes: set[int] = field(default_factory=set)  # children that this peer serves itself
+    # By child node: the servers that have completed without some acceptors, and who is next.
+    bypassed_servers: dict[int, list[int]] = field(default_factory=dict)
+    fallbacks: dict[int, list[int]] = field(default_factory=dict)
 
     @property
     def ballot(self) -> Ballot:
@@ -107,6 +112,7 @@ class Relay:
         self._acceptor = acceptor
         self._build_evidence = build_evidence
         self._broadcasts: dict[int, _Broadcast] = {}  # the newest, by node
+        self._fallback_count = 0  # of the broadcasts that this peer starts
 
     @property
     def tail_count(self) -> int:
@@ -127,7 +133,11 @@ class Relay:
         poll_number: int = 0,
     ) -> None:
         chunks = ChunkedRequest.split_request(request, self._settings.relay_chunk_bytes)
-        self._start_node(ROOT_NODE, chunks, poll_number, unreachable, handle_reply)
+        if self._has_missed_quorum():
+            self._fallback_count = min(max(2, 2 * self._fallback_count), MAX_FALLBACK_COUNT)
+        self._start_node(
+            ROOT_NODE, chunks, poll_number, self._fallback_count, unreachable, handle_reply
+        )
 
     def list_downstream_peers(self) -> list[int]:
         """Return the peers that this one must tell when the decision is chosen.
@@ -137,10 +147,12 @@ class Relay:
         own_node = self._layout.get_node(self._index)
         children = () if own_node is None else self._layout.get_child_nodes(own_node)
         servers = {child: self._layout.ranked[child] for child in children}
+        bypassed: list[int] = []
         for broadcast in self._broadcasts.values():
             servers |= broadcast.servers
+            bypassed += itertools.chain.from_iterable(broadcast.bypassed_servers.values())
         standby_children = () if own_node is None else self._layout.list_standby_children(own_node)
-        return [*servers.values(), *(self._layout.ranked[child] for child in standby_children)]
+        return [*servers.values(), *bypassed, *(self._layout.ranked[n] for n in standby_children)]
 
     def probe_children(self, start_time: float) -> None:
         """Find out which inner nodes below this peer will need a substitute."""
@@ -183,7 +195,14 @@ class Relay:
                 self._outbox.count_mark(Mark.BALLOT_DEFERRED)
                 return  # another ballot would waste the transfer; the sender repeats its request
             chunks = ChunkedRequest(request, message.tail_count, message.entry_hash)
-            self._start_node(node, chunks, message.poll_number, message.unreachable, send_reply)
+            self._start_node(
+                node,
+                chunks,
+                message.poll_number,
+                message.fallback_count,
+                message.unreachable,
+                send_reply,
+            )
             self._broadcasts[node].source = sender
         elif position == current.position:
             current.send_reply = send_reply
@@ -257,19 +276,49 @@ class Relay:
             if self._clock.check_deadline(broadcast.reply_time):
                 self._pass_on_replies(broadcast)
 
+    def _has_missed_quorum(self) -> bool:
+        """Return whether this peer's last broadcast has ended with too few replies."""
+        last = self._broadcasts.get(ROOT_NODE)
+        if last is None or last.pending_nodes or last.reply.higher_ballot is not None:
+            return False
+        return not self._layout.fleet_rule.is_quorum(last.reply.responders, last.unreachable)
+
     def _bypass_server(self, broadcast: _Broadcast, sender: int, reply: RelayReply) -> bool:
-        """Serve a child node here if its server missed most of its children: it may lack links."""
-        layout = self._layout
-        if sender == self._index or broadcast.node not in (ROOT_NODE, layout.get_node(self._index)):
+        """Give a child node to another server if `sender` has missed peers: it may lack links.
+
+        Return whether the node stays pending after the complete `reply`.
+        """
+        node, layout = reply.node, self._layout
+        bypassed = broadcast.bypassed_servers.get(node, [])
+        if sender in bypassed:
+            return True
+        missed = reply.unreachable - broadcast.reply.responders.members
+        missed -= broadcast.shared_suspicions | PeerSet.from_indices([layout.ranked[node]])
+        if not missed or len(bypassed) >= max(1, broadcast.fallback_count):
             return False
-        peers = PeerSet.from_indices(layout.ranked[n] for n in layout.get_child_nodes(reply.node))
-        peers &= self._acceptors
-        if 2 * len((peers & reply.unreachable) - broadcast.shared_suspicions) <= len(peers):
-            return False
+        is_owner = broadcast.node in (ROOT_NODE, layout.get_node(self._index))
+        if not broadcast.fallback_count:  # a few missed peers have probably stopped
+            children = self._collect_child_acceptors(node)
+            missed &= children
+            if sender == self._index or not is_owner or 2 * len(missed) <= len(children):
+                return False
+        # An outbound-only peer connects to the standby, and to the first candidate that it reaches.
+        candidates = list(layout.iterate_node_candidates(node))
+        is_authorized = is_owner or self._index in layout.iterate_node_candidates(broadcast.node)
+        if is_authorized and self._are_dialable(missed):
+            candidates.insert(0, self._index)
+        bypassed = broadcast.bypassed_servers[node] = [*bypassed, sender]
+        broadcast.fallbacks[node] = [peer for peer in candidates if peer not in bypassed]
         self._outbox.count_mark(Mark.RELAY_BYPASSED)
-        broadcast.bypassed_nodes.add(reply.node)
         self._clock.schedule_check(self._clock.now)
         return True
+
+    def _collect_child_acceptors(self, node: int) -> PeerSet:
+        peers = (self._layout.ranked[child] for child in self._layout.get_child_nodes(node))
+        return PeerSet.from_indices(peers) & self._acceptors
+
+    def _are_dialable(self, peers: PeerSet) -> bool:
+        return all(self._layout.placement.is_dialable[peer] for peer in peers)
 
     def _postpone_requests(self, peer: int) -> None:
         """Requests to `peer` and its replies queue behind the chunks of the other nodes."""
@@ -292,6 +341,7 @@ class Relay:
         node: int,
         chunks: ChunkedRequest,
         poll_number: int,
+        fallback_count: int,
         suspicions: PeerSet,
         send_reply: Callable[[RelayReply], None],
     ) -> None:
@@ -306,6 +356,7 @@ class Relay:
             pending_nodes,
             self._detector.create_retries(),
             poll_number,
+            fallback_count,
         )
         if (accepted_chunks := self._find_accepted_chunks(chunks)) is not None:
             broadcast.chunks = accepted_chunks
@@ -376,6 +427,7 @@ class Relay:
                     chunks.tail_count,
                     chunks.entry_hash,
                     poll_number=broadcast.poll_number,
+                    fallback_count=broadcast.fallback_count,
                 )
                 self._outbox.send_message(server, message)
                 self._send_chunks(broadcast, child, server, start=broadcast.chunk_counts[child])
@@ -385,14 +437,15 @@ class Relay:
 
         A large proposal is hedged only for the top level, whose subtrees the quorum may need.
         """
-        if child in broadcast.bypassed_nodes:
-            return self._index
+        if child in broadcast.fallbacks:
+            return self._detector.select_peer(broadcast.fallbacks[child])
         layout, server = self._layout, broadcast.servers.get(child)
         candidates = layout.iterate_node_candidates(child)
         if server is not None and self._detector.was_heard_since(server, broadcast.start_time):
             return self._detector.select_peer(itertools.chain([server], candidates))
-        if broadcast.chunks.tail_count > LARGE_CHUNK_COUNT:  # the spare comes before the standby
-            first = list(itertools.islice(candidates, 3))
+        is_large = broadcast.chunks.tail_count > LARGE_CHUNK_COUNT
+        if is_large and self._are_dialable(self._collect_child_acceptors(child)):
+            first = list(itertools.islice(candidates, 3))  # the spare comes before the standby
             candidates = itertools.chain(first[:1], first[:0:-1], candidates)
         is_urgent = broadcast.node == ROOT_NODE or (
             broadcast.is_accept and broadcast.chunks.tail_count <= CHEAP_CHUNK_COUNT
@@ -433,7 +486,7 @@ class Relay:
                 broadcast.node,
                 broadcast.is_accept,
                 broadcast.reply,
-                broadcast.unreachable,
+                broadcast.unreachable - broadcast.reply.responders.members,
                 is_complete=not broadcast.pending_nodes,
                 evidence=broadcast.evidence,
                 poll_number=broadcast.poll_number,
