@@ -117,3 +117,17 @@ with stage_directory(pathlib.Path(sys.argv[1])) as path:
     with pytest.raises(OperatorError, match="now complete"), stage_directory(tmp_path):
         pass
     assert sorted(path.read_text() for path in tmp_path.iterdir()) == ["a", "b", "c"]
+
+
+def test_forked_worker_does_not_keep_a_lock(tmp_path):
+    program = """
+import multiprocessing, pathlib, sys
+from tallynet.runtime.files import lock_exclusively
+path = pathlib.Path(sys.argv[1])
+with lock_exclusively(path, "locked"):
+    pool = multiprocessing.get_context("fork").Pool(1)
+    pool.apply(int)
+with pool, lock_exclusively(path, "locked"):
+    pass
+"""
+    assert subprocess.run([sys.executable, "-c", program, tmp_path]).returncode == 0

@@ -64,11 +64,15 @@ class FeatureLearner(abc.ABC):
         """Return the current model's class index for each row, without abstaining."""
 
     def predict_names(self, features: ArrayLike) -> Array:
-        """Return the current model's class name for each row."""
+        """Return the current model's class name for each row, or None where it predicts -1."""
         if not self._class_names:
             raise ValueError("the learner has no task with class_names; use predict_classes")
         classes = self.predict_classes(self._convert_rows("features", features))
-        return np.asarray(np.array(self._class_names)[classes])
+        names = np.asarray(np.array(self._class_names)[classes])
+        if (is_abstention := np.equal(classes, ABSTAIN)).any():
+            names = names.astype(object)
+            names[is_abstention] = None
+        return names
 
     def check_task(self, task: Task, has_checkpoint: bool = False) -> None:
         """Raise `ValueError` unless the learner's columns and classes are those of `task`.

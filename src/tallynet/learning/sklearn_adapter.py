@@ -33,22 +33,25 @@ class SklearnLearner(FeatureLearner):
         evidence_radius: float = DEFAULT_EVIDENCE_RADIUS,
     ) -> None:
         self.estimator = self._template = estimator
-        if task and task.class_names:
-            self._template = encode_class_parameters(estimator, task)
+        self._task = task
+        if task and task.class_names:  # an unknown class is refused before any fit needs it
+            encode_class_parameters(estimator, task, range(task.class_count))
         self._needs_frames = False
         dtypes = getattr(features, "dtypes", ())
         self._column_dtypes = dict(zip(get_column_names(features), dtypes, strict=False))
         super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
 
     def fit_model(self, features: Array, targets: Array) -> None:
-        has_one_class = targets.min() == targets.max()
-        estimator = DummyClassifier() if has_one_class else clone(self._template)
+        present = np.unique(targets).tolist()
+        template = DummyClassifier() if len(present) == 1 else self._template
+        if self._task and self._task.class_names:
+            template = encode_class_parameters(template, self._task, present)
         try:
-            self.estimator = estimator.fit(self._create_input(features), targets)
+            self.estimator = clone(template).fit(self._create_input(features), targets)
         except (AttributeError, LookupError, TypeError, ValueError):
             if self._needs_frames or not self._column_names:
                 raise
-            self.estimator = clone(self._template).fit(self._create_frame(features), targets)
+            self.estimator = clone(template).fit(self._create_frame(features), targets)
             self._needs_frames = True
 
     def predict_classes(self, features: Array) -> Array:

@@ -17,6 +17,11 @@ from tallynet.learning.task import Task
 
 OptimizerFactory = Callable[[Iterator[torch.nn.Parameter]], torch.optim.Optimizer]
 DEFAULT_ROW_WIDTH = 32
+# They change a layer's function, but no shape. All attributes would vary with PyTorch's version.
+_LAYER_SETTINGS = (
+    *("num_heads", "batch_first", "norm_first", "nonlinearity", "negative_slope", "dim", "eps"),
+    *("kernel_size", "stride", "padding", "padding_mode", "dilation", "groups", "num_groups"),
+)
 
 
 def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH) -> Architecture:
@@ -31,10 +36,14 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
 
 
 def _hash_structure(module: torch.nn.Module) -> str:
-    """Hash the types of the layers, and the frozen parameters and buffers of the `state_dict`."""
+    """Hash the types and settings of the layers, the frozen parameters and the buffers."""
     digest = hashlib.sha256(" ".join(type(layer).__name__ for layer in module.modules()).encode())
-    for value in module.state_dict(keep_vars=True).values():
-        if isinstance(value, torch.Tensor) and not value.requires_grad:
+    for layer in module.modules():
+        settings = {name: vars(layer).get(name) for name in _LAYER_SETTINGS}
+        plain = {k: v for k, v in settings.items() if isinstance(v, int | float | str | tuple)}
+        digest.update(repr(plain).encode())
+    for value in (*module.parameters(), *module.buffers()):
+        if not value.requires_grad:
             array = _convert_tensor(value)
             dtype = np.dtype("f4") if array.dtype.kind == "f" else array.dtype
             digest.update(str(array.shape).encode())

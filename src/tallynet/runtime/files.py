@@ -20,6 +20,7 @@ PUBLIC_FILE_MODE = 0o644
 _STAGING_SUFFIX = ".partial"
 _COMMIT_MARKER_NAME = ".committed"  # in a staging directory whose entries are being moved out
 _MAX_FSYNC_COUNT = 256
+_lock_descriptors: set[int] = set()
 
 
 def create_file(path: Path, content: bytes, mode: int = PRIVATE_FILE_MODE) -> None:
@@ -135,7 +136,21 @@ def lock_exclusively(path: Path, conflict_message: str) -> Iterator[None]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise OperatorError(conflict_message) from None
-        yield
+        try:
+            _lock_descriptors.add(descriptor)
+            yield
+        finally:
+            _lock_descriptors.discard(descriptor)
+
+
+def _detach_locks() -> None:
+    """A forked worker would keep each lock for as long as it runs. Its descriptors stay valid."""
+    with _open_descriptor(Path(os.devnull)) as null_descriptor:
+        while _lock_descriptors:
+            os.dup2(null_descriptor, _lock_descriptors.pop(), inheritable=False)
+
+
+os.register_at_fork(after_in_child=_detach_locks)
 
 
 @contextlib.contextmanager
