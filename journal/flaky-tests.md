@@ -12,6 +12,7 @@ A second kind of run also stopped each process at random, about every 7 s for 0.
 | `test_signed_removal_takes_effect` had the same race once the quorum fell to 2 | reading | A quorum of 3 throughout |
 | A stall of the test process expired the connect timeout of 4 s, in a test that expects no failure | once under load; 19 of 61 runs with stalls of 4.5 s | Such a timeout applies only if the test sets it: 0 of 82 |
 | The runtime's tests released an ephemeral port before their peer listened on it | reading | Reserved blocks, as in the cluster's tests |
+| The restarted example found round 1 final, with its first process's vote, and waited in round 2 | one failure, and reading | The test completes whichever round the example votes in |
 | Two demos chose the same port before either listened | reading: 3% for two that start together | Adjacent ports, 0.4%. It still happened once when eight test workers ran demos at once. |
 
 Afterwards, seven runs with pauses had no failure; four of them included the demo and the learners.

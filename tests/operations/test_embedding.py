@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -15,7 +16,7 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from tallynet.client import PeerUnreachableError
+from tallynet.client import ClientError, PeerUnreachableError
 from tallynet.cluster.launcher import start_cluster
 from tallynet.embedding import EmbeddedPeer
 from tallynet.errors import OperatorError
@@ -119,6 +120,13 @@ def test_example_runs_again_after_its_process_is_killed(create_stopped_cluster):
         process.kill()
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         wait_until(lambda: read_state(cluster.peers[0].create_client()) == "ready")
-        cluster.peers[1].create_client().submit_vote(1, [-1] * PROBE_COUNT, HANG_TIMEOUT_SECONDS)
+        client = cluster.peers[1].create_client()
+        client.submit_vote(1, [-1] * PROBE_COUNT, HANG_TIMEOUT_SECONDS)
+        # If the first process has voted, round 1 can be final before the second reads its status.
+        with contextlib.suppress(ClientError):
+            while process.poll() is None and client.get_status().last_final_round == 0:
+                time.sleep(0.05)
+            client.submit_vote(2, [-1] * PROBE_COUNT, timeout=0)
         output, _ = process.communicate(timeout=HANG_TIMEOUT_SECONDS)
-    assert (process.returncode, output) == (0, "round 1: the first label is 5\n")
+    assert process.returncode == 0
+    assert output in [f"round {number}: the first label is 5\n" for number in (1, 2)]
