@@ -241,7 +241,8 @@ class Heartbeats:
         """Return the unexpired reports by sender, and discard the others."""
         now, reports = self._clock.now, served.reports[child]
         for sender in [sender for sender, report in reports.items() if now > report.expiry]:
-            del reports[sender]
+            if not self._detector.delays.get_delay(sender):  # a heartbeat can wait behind data
+                del reports[sender]
         return reports
 
     def _count_subtree(self, served: _ServedNode) -> int:
@@ -270,6 +271,6 @@ class Heartbeats:
             # A child that does not reach the owner reports to a substitute.
             senders = [peer for peer in reports if peer not in suspected] or reports
             return reduce(operator.or_, (reports[peer].positions for peer in senders))
-        if self._clock.now >= served.report_deadline:
+        if self._clock.now >= served.report_deadline and not self._detector.delays.get_delay(owner):
             return NO_PEERS
         return Subset.from_subtree(layout, child).pack_set(layout.reachable)

@@ -169,7 +169,7 @@ class Relay:
     def get_transfer_deadline(self) -> float:
         """Return until when the proposal that is arriving in chunks is worth waiting for."""
         times = [
-            broadcast.transfer_time
+            broadcast.transfer_time + self._detector.delays.get_delay(broadcast.source)
             for broadcast in self._broadcasts.values()
             if not (broadcast.chunks.is_complete or broadcast.source in self._detector.suspected)
         ]
