@@ -27,7 +27,7 @@ groups:
         expr: >-
           max by (job) (tallynet_votes) > 0
           and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1h)
-          unless max by (job) (tallynet_cause{cause="waiting_for_intermittent_peers"}) == 1
+          unless max by (job) (tallynet_cause{cause=~"waiting_for_intermittent_peers|waiting_for_confirmations"}) == 1
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -37,7 +37,7 @@ groups:
       - alert: TallynetIntermittentPeersAbsent
         # A round that waits for intermittent peers takes hours, but less than a day.
         expr: >-
-          max by (job) (tallynet_cause{cause="waiting_for_intermittent_peers"}) == 1
+          max by (job) (tallynet_cause{cause=~"waiting_for_intermittent_peers|waiting_for_confirmations"}) == 1
           and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1d)
         labels: {severity: warning}
         annotations:

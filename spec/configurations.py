@@ -46,7 +46,7 @@ FALSELY_FRESH = f"status!={ord('F')}"
 FALSELY_SUSPECT = "rolled_back"
 BOTH_SIDES_DECIDE = "sides[1].has_decided"
 MINORITY_DECIDES = "intermittent_peers!=0"
-MINORITY_FINISHES_TWO_ROUNDS = "finished_round_count"
+MINORITY_FINALIZES = "confirmed_round_at_cut"
 
 # An arbitrary copy includes disks that never existed. A counterexample must not depend on one.
 INITIAL = "ONLY_INITIAL_COPY"
@@ -91,6 +91,7 @@ _intermittent_membership = configure_model(
     **_ONE_INTERMITTENT_PEER,
 )
 _partition = configure_model("partition", N=5)
+_partition_with_removal = configure_model("partition", N=5, REMOVED_PEERS={3, 4})
 
 REMOVED_RULES = [
     *remove_rule(_decision, "BUG_NO_ADOPTION", TWO_DECISIONS),
@@ -135,8 +136,10 @@ REMOVED_RULES = [
     *remove_rule(_intermittent_membership, "BUG_INTERMITTENT_PEER_COUNTS", TWO_DECISIONS),
     *remove_rule(_partition, "BUG_AWAKE_PEERS_ARE_ACCEPTORS", BOTH_SIDES_DECIDE),
     *remove_rule(_partition, "BUG_ALWAYS_ON_PEER_OMITTED", MINORITY_DECIDES),
-    *remove_rule(_partition, "BUG_VOTE_QUORUM_OF_ACCEPTORS", MINORITY_FINISHES_TWO_ROUNDS),
-    *remove_rule(_partition, "BUG_EARLY_VOTE", MINORITY_FINISHES_TWO_ROUNDS),
+    *remove_rule(_partition, "BUG_NO_CONFIRMATIONS", MINORITY_FINALIZES),
+    *remove_rule(_partition, "BUG_VOTE_IS_CONFIRMATION", MINORITY_FINALIZES),
+    *remove_rule(_partition, "BUG_MAJORITY_OF_ACCEPTORS", MINORITY_FINALIZES),
+    *remove_rule(_partition_with_removal, "BUG_REMOVAL_LOWERS_MAJORITY", MINORITY_FINALIZES),
 ]
 
 # Every rule is in place, and the faults are just beyond the bounds.

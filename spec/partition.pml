@@ -1,9 +1,10 @@
 /* Promise 5: the peers of MINORITY are cut off from the others at any moment, for good.
  *
- * The operator has marked any peers intermittent, but not all. Any peer may vote, or sleep for
- * ever. Properties:
+ * The operator has marked any peers intermittent, but not all. Any peer may vote, confirm a decided
+ * round, or sleep for ever. Properties:
  *   - the two sides do not both decide;
- *   - the minority finishes at most the round that was open at the cut;
+ *   - the minority serves no round that was decided after the cut, and an earlier one only if it
+ *     and the peers that confirmed before the cut are a majority;
  *   - without intermittent peers, the minority decides nothing.
  *
  * A decision is one step here. decision.pml covers ballots that are in flight at the cut.
@@ -14,6 +15,9 @@
 #ifndef MINORITY
 #define MINORITY 3 /* {0, 1} */
 #endif
+#ifndef REMOVED_PEERS
+#define REMOVED_PEERS 0 /* the minority may remove them, without a confirmed loss */
+#endif
 #define LAST_ROUND 3
 
 #define IS_60_PERCENT(set, members) (5 * COUNT((set) & (members)) >= 3 * COUNT(members))
@@ -21,16 +25,18 @@
 /* What the peers of one side know. Until the cut, side 0 has all peers; then it is the minority. */
 typedef Side {
     byte peers;
-    byte open_round;
-    byte votes;       /* of the open round, at the holders; a voter need not be awake */
-    byte early_votes; /* of the next round */
-    /* For the properties only, since the cut. */
-    bool has_decided;
-    byte finished_round_count
+    byte registry;
+    byte open_round;    /* the first that is not final */
+    bool is_decided;    /* whether it has a result, which waits for confirmations */
+    byte votes;         /* at the holders; a voter need not be awake */
+    byte confirmations; /* at the servers */
+    bool has_decided    /* for the properties only: since the cut */
 }
 
 Side sides[2];
 byte intermittent_peers, acceptors;
+byte confirmed_round_at_cut; /* for the properties only: the last that the minority may serve */
+byte informed_peers;         /* likewise: those that have the result, until the cut */
 
 #define S sides[side]
 #define IS_CUT (sides[1].peers != 0)
@@ -41,16 +47,19 @@ byte intermittent_peers, acceptors;
 #define CAN_DECIDE IS_60_PERCENT(S.peers, acceptors)
 #endif
 
-#ifdef BUG_VOTE_QUORUM_OF_ACCEPTORS
-#define HAS_VOTE_QUORUM IS_60_PERCENT(S.votes, acceptors)
+#if defined(BUG_NO_CONFIRMATIONS)
+#define IS_CONFIRMED true
+#elif defined(BUG_MAJORITY_OF_ACCEPTORS)
+#define IS_CONFIRMED (COUNT(S.confirmations & acceptors) >= MAJORITY(acceptors))
+#elif defined(BUG_REMOVAL_LOWERS_MAJORITY)
+#define IS_CONFIRMED (COUNT(S.confirmations & S.registry) >= MAJORITY(S.registry))
 #else
-#define HAS_VOTE_QUORUM IS_60_PERCENT(S.votes, ALL_PEERS)
+#define IS_CONFIRMED (COUNT(S.confirmations & S.registry) >= MAJORITY(ALL_PEERS))
 #endif
 
 inline record_decision() {
     S.has_decided = IS_CUT;
     assert(!sides[0].has_decided || !sides[1].has_decided);
-    assert(sides[0].finished_round_count <= 1);
 #ifdef CLAIM_MINORITY_DECIDES_NOTHING
     assert(!sides[0].has_decided)
 #else
@@ -58,16 +67,29 @@ inline record_decision() {
 #endif
 }
 
+inline finalize_round() {
+    printf("round %d is final on side %d\n", S.open_round, side);
+    assert(side == 1 || !IS_CUT || S.open_round <= confirmed_round_at_cut);
+    S.open_round++;
+    S.is_decided = false;
+    S.confirmations = 0;
+    informed_peers = 0
+}
+
 proctype run_peer(byte peer) {
     byte side;
     do
     :: d_step {
         side = !CONTAINS(sides[0].peers, peer);
-        printf("peer %d votes in round %d\n", peer, S.open_round);
-        S.votes = S.votes | BIT(peer);
-#ifdef BUG_EARLY_VOTE
-        S.early_votes = S.early_votes | BIT(peer);
-#endif
+        if
+        :: S.is_decided ->
+            printf("peer %d confirms round %d\n", peer, S.open_round);
+            S.confirmations = S.confirmations | BIT(peer);
+            informed_peers = (IS_CUT -> 0 : informed_peers | BIT(peer))
+        :: else ->
+            printf("peer %d votes in round %d\n", peer, S.open_round);
+            S.votes = S.votes | BIT(peer)
+        fi;
         side = 0
     }
 #ifdef BUG_ALWAYS_ON_PEER_OMITTED
@@ -83,16 +105,31 @@ proctype run_peer(byte peer) {
 proctype run_proposer(byte side) {
     do
     :: d_step {
-        CAN_DECIDE && HAS_VOTE_QUORUM && S.open_round < LAST_ROUND;
-        printf("proposer of side %d finalizes round %d\n", side, S.open_round);
-        S.open_round++;
-        S.votes = S.early_votes;
-        S.early_votes = 0;
-        S.finished_round_count = S.finished_round_count + IS_CUT;
-        record_decision()
+        CAN_DECIDE && S.votes != 0 && IS_60_PERCENT(S.votes, S.registry) &&
+            S.open_round < LAST_ROUND;
+        printf("proposer of side %d decides round %d\n", side, S.open_round);
+        S.is_decided = true;
+#ifdef BUG_VOTE_IS_CONFIRMATION
+        S.confirmations = S.votes;
+#endif
+        S.votes = 0;
+        record_decision();
+        if
+        :: intermittent_peers == 0 -> finalize_round()
+        :: else
+        fi
     }
+    :: d_step { CAN_DECIDE && S.is_decided && IS_CONFIRMED; finalize_round() }
     /* At worst, every vote is carried over. */
     :: d_step { CAN_DECIDE; printf("proposer of side %d aborts\n", side); record_decision() }
+#if REMOVED_PEERS
+    :: d_step {
+        CAN_DECIDE && IS_CUT && side == 0;
+        printf("the minority removes the intermittent peers of set %d\n", REMOVED_PEERS);
+        S.registry = S.registry & ~(REMOVED_PEERS & intermittent_peers);
+        record_decision()
+    }
+#endif
     od
 }
 
@@ -103,18 +140,23 @@ init {
         printf("peer set %d is intermittent\n", intermittent_peers);
         acceptors = ALL_PEERS & ~intermittent_peers;
         sides[0].peers = ALL_PEERS;
+        sides[0].registry = ALL_PEERS;
         sides[0].open_round = 1;
         for (index : 0 .. N - 1) { run run_peer(index) }
         run run_proposer(0);
         run run_proposer(1)
     }
-    /* At worst, both sides hold every vote from before the cut. */
+    /* At worst, both sides hold every vote and confirmation from before the cut. */
     d_step {
         printf("peer set %d is cut off\n", MINORITY);
+        confirmed_round_at_cut = sides[0].open_round - (2 * COUNT(informed_peers | MINORITY) <= N);
+        informed_peers = 0;
         sides[0].peers = MINORITY;
         sides[1].peers = ALL_PEERS & ~MINORITY;
+        sides[1].registry = ALL_PEERS;
         sides[1].open_round = sides[0].open_round;
+        sides[1].is_decided = sides[0].is_decided;
         sides[1].votes = sides[0].votes;
-        sides[1].early_votes = sides[0].early_votes
+        sides[1].confirmations = sides[0].confirmations
     }
 }

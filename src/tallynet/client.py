@@ -273,9 +273,13 @@ class Client:
         """Return the network's settings and first members. Its digest identifies the network."""
         return self._fetch_result("/v1/genesis", Genesis.decode_record)
 
-    def get_decision(self, height: int) -> bytes:
-        """Return the encoded decision; its SHA-256 is the next decision's `previous_hash`."""
-        return self._fetch_result(f"/v1/decisions/{height}", bytes)
+    def get_decision(self, height: int, include_unconfirmed: bool = False) -> bytes:
+        """Return the encoded decision; its SHA-256 is the next decision's `previous_hash`.
+
+        With `include_unconfirmed`, it can be that of a round that is not final, or a later one.
+        """
+        flag = "true" if include_unconfirmed else None
+        return self._fetch_result(f"/v1/decisions/{height}", bytes, include_unconfirmed=flag)
 
     def submit_removals(self, removals: Sequence[Removal]) -> None:
         """Submit removals that the operator has signed. A later decision applies them."""

@@ -14,6 +14,7 @@ from tests.cluster.support import (
     create_clients,
     run_command,
     submit_votes,
+    wait_until,
 )
 
 
@@ -63,6 +64,11 @@ def test_round_becomes_final_with_one_phone_awake_at_a_time(tmp_path, free_ports
             assert cluster.peers[index].create_client().get_status().intermittent
             run_command("cluster", "stop", directory, "--peer", index)
         client = cluster.peers[0].create_client()
+        wait_until(lambda: client.get_status().progress.confirmation_count)
+        assert "1 of 5 peers have confirmed" in run_command("cluster", "status", directory)
+        for index in (1, 3):
+            run_command("cluster", "start", directory, "--peer", index)
+            run_command("cluster", "stop", directory, "--peer", index)
 
         assert client.get_record(1, HANG_TIMEOUT_SECONDS).participants == [0, 1, 2]
         assert [m.intermittent for m in client.get_members().members] == [False] + 4 * [True]

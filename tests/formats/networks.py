@@ -16,6 +16,7 @@ import numpy as np
 import scipy.sparse
 
 from tallynet.client import Client
+from tallynet.embedding import EmbeddedPeer
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 
 ARCHIVE_NAME = "networks.tar.xz"
@@ -118,3 +119,12 @@ class Network:
         (acknowledgement,) = self.submit_votes(round_number, [index])
         run_command("cluster", "stop", self.get_peer_directory(index))
         return acknowledgement
+
+    def confirm_round(self, round_number, indices):
+        """Start the intermittent peers `indices` in turn, once the round is decided."""
+        client = self.create_client(0)
+        wait_until(lambda: client.get_status().cause == "waiting_for_confirmations")
+        for index in indices:
+            with EmbeddedPeer(self.get_peer_directory(index)) as peer:
+                peer.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        assert client.get_record(round_number, HANG_TIMEOUT_SECONDS).state == "final"

@@ -222,6 +222,8 @@ def run_sleeping_network(directory):
     for round_number, phones in ((1, [3, 4, 5, 6, 9]), (2, [5, 6, 7, 8, 3]), (3, [4, 9])):
         acknowledgements += network.submit_votes(round_number, servers)
         acknowledgements += [network.visit_peer(round_number, index) for index in phones]
+        if round_number < 3:
+            network.confirm_round(round_number, phones[:3])
     responses = collect_responses(network, 2)
     kill_peers()
     return {

@@ -102,6 +102,7 @@ def test_sleeping_network_keeps_its_votes_and_its_target(answers, tmp_path):
         assert [member.intermittent for member in members] == 3 * [False] + 7 * [True]
         for index in (9, 3, 7, 8):  # 9 has voted already; the quorum is 6, and the target 8
             network.visit_peer(3, index)
+        network.confirm_round(3, (3, 4, 7))
 
         record = network.request_answer(0, "/v1/rounds/3")
         assert (record["attempt"], record["participants"]) == (1, [0, 1, 2, 3, 4, 7, 8, 9])

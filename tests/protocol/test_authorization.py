@@ -16,6 +16,7 @@ from tallynet.protocol.messages.tallying import (
     TaskResult,
 )
 from tallynet.protocol.placement.task_graph import Edge, Task
+from tallynet.protocol.records.confirmations import ConfirmationState
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -48,7 +49,8 @@ TYPES_BY_ROLES = [
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
-        " RemovalReply FragmentsReply TaskRequest EvidenceReply",
+        " RemovalReply FragmentsReply TaskRequest EvidenceReply"
+        " ConfirmationRequest ConfirmationReply",
     ),
     (CELL, "AdmitRequest Upload"),
     (
@@ -97,6 +99,7 @@ def build_message(message_type, epoch):
     fragment = Fragment(voter, bytes(8), 0, b"")
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
     values |= {"voter": voter, "fragments": [fragment]}
+    values |= {"state": ConfirmationState(PeerSet.from_indices([voter]))}
     values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}
     names = [field.name for field in fields(message_type) if field.required or field.name in values]
     return message_type(**{name: values.get(name) for name in names})

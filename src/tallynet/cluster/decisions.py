@@ -15,7 +15,7 @@ def iterate_decisions(client: Client, known_height: int) -> Iterator[Decision]:
     """
     try:
         for height in itertools.count(known_height + 1):
-            yield Decision.decode_record(client.get_decision(height))
+            yield Decision.decode_record(client.get_decision(height, include_unconfirmed=True))
     except ApiError as error:
         if error.code != "not_decided":
             raise

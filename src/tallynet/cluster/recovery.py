@@ -28,7 +28,7 @@ def recover_network(
         raise OperatorError(f"the peer at {client.api_url} belongs to another network")
     removals = [sign_as_operator(directory, Removal(index)) for index in indices]
     key_orders = list(read_ledger(directory).build_keyring(keyring).orders)
-    height = status.height
+    height = status.undecided_height
     while True:
         order = sign_as_operator(directory, RecoveryOrder(height, status.peer, indices))
         try:
@@ -36,5 +36,5 @@ def recover_network(
             height = client.submit_recovery(request, max(0, deadline - time.monotonic()))
         except ApiError as error:
             if error.code == "has_quorum":
-                return height > status.height
+                return height > status.undecided_height
             raise OperatorError(f"the recovery has not finished: {error.message}") from error

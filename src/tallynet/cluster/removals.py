@@ -43,8 +43,9 @@ def submit_batch(
     client.submit_removals(removals)
     while True:
         status = client.get_status()
-        while height < status.height:
-            progress = progress.apply_decision(Decision.decode_record(client.get_decision(height)))
+        while height < status.undecided_height:
+            encoded = client.get_decision(height, include_unconfirmed=True)
+            progress = progress.apply_decision(Decision.decode_record(encoded))
             height += 1
         if status.cause == "removed":
             progress.registered.discard(status.peer)

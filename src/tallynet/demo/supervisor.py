@@ -15,7 +15,7 @@ from pathlib import Path
 
 import psutil
 
-from tallynet.client import Acknowledgement
+from tallynet.client import Acknowledgement, ClientError
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.manifest import Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, find_peer_processes, stop_processes
@@ -53,6 +53,7 @@ class Supervisor:
             self._learners.start_learners(range(self._scenario.peer_count))
             self._start_round(1)
             while self._learners.is_running:
+                self._end_confirming_visits()
                 self._start_peers(self.visits.start_visits(), wait_until_ready=False)
                 try:
                     self._events += self._learners.read_events(POLL_INTERVAL_SECONDS)
@@ -80,6 +81,24 @@ class Supervisor:
         completions[event.phone_index] = event
         if len(completions) == self._scenario.peer_count:
             self._start_round(event.round + 1)
+
+    def _end_confirming_visits(self) -> None:
+        if not (intermittent := self._scenario.select_intermittent_indices()):
+            return
+        server = min(set(range(self._scenario.peer_count)).difference(intermittent))
+        self.visits.unconfirmed_round = round_number = self._find_unconfirmed_round(server)
+        for index in self.visits.awake_indices:
+            if round_number is not None and self._find_unconfirmed_round(index) == round_number:
+                self.visits.handle_confirmation(index, round_number)
+                self._stop_peers([index])
+
+    def _find_unconfirmed_round(self, index: int) -> int | None:
+        """Return the round that the peer has confirmed, if it waits for further confirmations."""
+        with contextlib.suppress(ClientError):  # the peer is starting
+            status = self._cluster.peers[index].create_client().get_status()
+            if status.cause == "waiting_for_confirmations":
+                return status.last_final_round + 1
+        return None
 
     def _start_round(self, round_number: int) -> None:
         indices = set(range(self._scenario.peer_count))

@@ -35,7 +35,12 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
-from tallynet.protocol.messages.history import Decided, FreshnessRequest
+from tallynet.protocol.messages.history import (
+    ConfirmationReply,
+    ConfirmationRequest,
+    Decided,
+    FreshnessRequest,
+)
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
@@ -49,6 +54,7 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
+from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
@@ -56,6 +62,8 @@ from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
+from tallynet.protocol.roles.maintenance.confirmation_exchange import ConfirmationExchange
+from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
@@ -84,11 +92,12 @@ class Attempt:
         history: History,
         cell: Cell,
         freshness: Freshness,
+        finality: Finality,
         labels: LabelStore,
         height_states: HeightStates,
         bases: UploadBases,
         get_measured_uplink: Callable[[], int],
-        find_unreachable_peers: Callable[[], PeerSet],
+        heartbeats: Heartbeats,
         repair: Repair,
         forwarder: FreshnessForwarder,
         delivery_seconds: float,
@@ -102,7 +111,9 @@ class Attempt:
         self._disk = disk
         self._labels = labels
         self._repair = repair
-        self._find_unreachable_peers = find_unreachable_peers
+        self._heartbeats = heartbeats
+        self._finality = finality
+        self._needs_confirmations = history.needs_confirmations
         height = history.height
         store, height_state = height_states.get_store(height), height_states.get_state(height)
         assert height_state is not None  # a peer enters a height only with the last final labels
@@ -195,6 +206,9 @@ class Attempt:
             PendingChanges(environment, history),
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
+        self._confirmations = ConfirmationExchange(
+            environment, detector, disk, random, epoch, finality, heartbeats.list_parents
+        )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self._handle_freshness_request,
             AdmitRequest: self.cell_leader.handle_admit_request,
@@ -226,11 +240,14 @@ class Attempt:
             RelayReply: self.relay.handle_reply,
             AttendanceRequest: self._handle_attendance_request,
             AttendanceReply: self.attendance.handle_reply,
+            ConfirmationRequest: self._confirmations.handle_request,
+            ConfirmationReply: self._confirmations.handle_reply,
         }
 
     @property
     def is_ready(self) -> bool:
-        return self._freshness.is_caught_up and self.epoch.height > BOOTSTRAP_HEIGHT
+        is_caught_up = self._freshness.is_caught_up and self._finality.is_caught_up
+        return is_caught_up and self.epoch.height > BOOTSTRAP_HEIGHT
 
     @property
     def is_link_busy(self) -> bool:
@@ -285,6 +302,8 @@ class Attempt:
         self.change_forwarder.check_timeouts()
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
+        if self._needs_confirmations:
+            self._confirmations.check_timeouts(self._heartbeats.is_degraded or not self.is_ready)
         if self._warm_up_time is not None and self._clock.check_deadline(self._warm_up_time):
             self._warm_up_time = None
             self._disk.request_sync()
@@ -294,6 +313,10 @@ class Attempt:
             self._ensure_connections()
 
     def _build_evidence(self) -> HandoverEvidence:
+        confirmations = HandoverEvidence(has_confirmations=self._finality.has_majority)
+        return self._build_share_evidence() | confirmations
+
+    def _build_share_evidence(self) -> HandoverEvidence:
         own = PeerSet.from_indices([self._index])
         lacking_labels = NO_PEERS if self._labels.find_missing_round() is None else own
         is_fetching_labels = lacking_labels and self._repair.find_missing_round() is not None
@@ -449,6 +472,8 @@ class Attempt:
 
     def _handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
         view = self._proposer.supervisor
-        unreachable = view.unreachable if view.is_voting else self._find_unreachable_peers()
+        unreachable = (
+            view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()
+        )
         reply = AttendanceReply(request.height, view.is_voting, view.admitted, unreachable)
         self._outbox.send_message(sender, reply)

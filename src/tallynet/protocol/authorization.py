@@ -78,12 +78,12 @@ class Sender:
     def is_registered(self, _: Message) -> bool:
         return self.index in self._authorizer.chain.epoch.registry.members
 
-    def is_server(self, message: Message) -> bool:
-        """Return whether it can be chosen to relay, forward, merge, propose or repair."""
-        placement = self._authorizer.chain.epoch.layout.placement
-        return self.is_registered(message) and bool(
-            placement.is_dialable[self.index] or placement.is_preferred_holder[self.index]
-        )
+    def is_server(self, _: Message) -> bool:
+        return self._authorizer.chain.epoch.is_server(self.index)
+
+    def is_server_or_confirming_peer(self, message: history.ConfirmationRequest) -> bool:
+        is_own = message.state == message.state.restrict_to_peer(self.index)
+        return self.is_server(message) or (is_own and self.is_registered(message))
 
     def is_registered_if_measuring(self, message: links.Ping) -> bool:
         return message.payload is None or self.is_registered(message)
@@ -241,6 +241,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     relay.RelayRequest: Sender.serves_parent_node,
     relay.RelayChunk: Sender.serves_parent_node,
     relay.RelayReply: Sender.serves_node,
+    history.ConfirmationRequest: Sender.is_server_or_confirming_peer,
+    history.ConfirmationReply: Sender.is_server,
     # Votes and tallies.
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,

@@ -8,6 +8,8 @@ demand for what the peer is fetching for it.
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
@@ -37,6 +39,7 @@ from tallynet.protocol.messages.monitoring import AttendanceReply
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.voter.final_vote import check_final_vote
@@ -63,6 +66,7 @@ class ClientRequests:
     _membership: MembershipAgent
     _repair: Repair
     _heartbeats: Heartbeats
+    _finality: Finality
     _get_attempt: Callable[[], Attempt | None]
     _is_ready: Callable[[], bool]
     _is_write_stalled: Callable[[], bool]
@@ -70,7 +74,8 @@ class ClientRequests:
     @property
     def opened_time(self) -> float | None:
         """The Unix time at which the open round began."""
-        return find_opened_time(self._history, self._history.epoch.round_number)
+        current = self._finality.unconfirmed_decision or self._history.epoch
+        return find_opened_time(self._history, current.round_number)
 
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
@@ -81,10 +86,10 @@ class ClientRequests:
         cell, voter = (attempt.cell, attempt.voter) if attempt else (None, None)
         leaders = cell.iterate_leaders(epoch.height) if cell else ()
         cause, progress = self._diagnose_round()
-        return Status(
+        status = Status(
             peer=self._identity.index,
             state="ready" if self._is_ready() else "catching_up",
-            last_final_round=self._history.last_final_round,
+            last_final_round=self._finality.last_final_round,
             first_missing_round=self._find_missing_round(),
             attempt=epoch.attempt,
             height=epoch.height,
@@ -102,12 +107,22 @@ class ClientRequests:
             vote="none" if voter is None else voter.state,
             pending_removals=self._membership.describe_removals(),
         )
+        if (decision := self._finality.unconfirmed_decision) is None:
+            return status
+        is_counted = status.peer in (self._finality.unconfirmed_participants or ())
+        return replace(
+            status,
+            attempt=decision.attempt,
+            height=decision.height,
+            unconfirmed_decision_count=epoch.height - decision.height,
+            vote="admitted" if is_counted else "none",
+        )
 
     def submit_vote(self, round_number: int, vote: Vote, now: float) -> VoteResult:
         self._clock.advance_time(now)
         if (attempt := self._get_attempt()) is None or not self._is_ready():
             return VoteResult(VoteState.CATCHING_UP)
-        if round_number == self._history.epoch.round_number:
+        if round_number == self._history.epoch.round_number and self._finality.state.is_final:
             return attempt.voter.submit_vote(vote)
         if 1 <= round_number <= self._history.last_final_round:
             decision, final = self._history.get_final(round_number)
@@ -117,22 +132,29 @@ class ClientRequests:
 
     def get_record(self, round_number: int) -> RoundRecord | None:
         attempt = self._get_attempt()
-        if 1 <= round_number <= self._history.last_final_round:
+        if 1 <= round_number <= self._finality.last_final_round:
             return build_final_record(self._history, self._identity.settings, round_number)
-        if attempt is None or not 1 <= round_number == attempt.epoch.round_number:
+        current = self._finality.unconfirmed_decision or self._history.epoch
+        if attempt is None or not 1 <= round_number == current.round_number:
             return None
         is_sealed = attempt.round_status is not None and attempt.round_status.is_sealed
-        return build_current_record(self._history, is_sealed, self._diagnose_round()[1])
+        is_sealed |= current.height < self._history.height
+        return build_current_record(
+            self._history, current.height, is_sealed, self._diagnose_round()[1]
+        )
 
     def fetch_attendance(self, now: float) -> AttendanceReply | None:
         """Return the proposer's view of the open attempt, or None while it is being fetched."""
         self._clock.advance_time(now)
         attempt = self._get_attempt()
-        return None if attempt is None else attempt.attendance.fetch_attendance()
+        reply = None if attempt is None else attempt.attendance.fetch_attendance()
+        if reply is None or (participants := self._finality.unconfirmed_participants) is None:
+            return reply
+        return replace(reply, is_voting=True, admitted=participants)
 
     def read_labels(self, round_number: int, now: float) -> Labels | None:
         """Return the labels of a final round, or None while they are being fetched."""
-        assert 1 <= round_number <= self._history.last_final_round
+        assert 1 <= round_number <= self._finality.last_final_round
         self._clock.advance_time(now)
         return self._labels.serve_labels(round_number)
 
@@ -164,6 +186,11 @@ class ClientRequests:
         is_decided = height < self._history.height  # a later row may be of another chain
         return self._disk.read_row(Key(Table.DECISION, height)) if is_decided else None
 
+    def read_confirmed_decision(self, height: int) -> bytes | None:
+        """Like `read_decision`, but None from the height of an unconfirmed round on."""
+        decision = self._finality.unconfirmed_decision
+        return self.read_decision(height) if decision is None or height < decision.height else None
+
     def submit_removals(self, removals: list[Removal], now: float) -> None:
         """The caller has verified their signatures with `Peer.keyring`."""
         self._clock.advance_time(now)
@@ -175,7 +202,7 @@ class ClientRequests:
 
     def _find_missing_round(self) -> int | None:
         round_number = self._repair.find_missing_round()
-        return round_number or (None if self._is_ready() else self._history.last_final_round + 1)
+        return round_number or (None if self._is_ready() else self._finality.last_final_round + 1)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         return diagnose_round(
@@ -186,4 +213,5 @@ class ClientRequests:
             self._is_write_stalled(),
             self._conflicts.is_diverged,
             is_registered=self._identity.index in self._history.epoch.registry.members,
+            finality=self._finality,
         )

@@ -1,5 +1,7 @@
 """Says why the open round is not final, from the most local cause to the most general one."""
 
+from msgspec.structs import replace
+
 from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.genesis import Settings
@@ -11,6 +13,7 @@ from tallynet.protocol.records.progress import (
     needs_always_on_votes,
 )
 from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 
 DIVERGENCE_REASON = (
@@ -26,6 +29,7 @@ def diagnose_round(
     is_write_stalled: bool,
     is_diverged: bool,
     is_registered: bool,
+    finality: Finality,
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.round_status
@@ -55,6 +59,13 @@ def diagnose_round(
         cause = "catching_up"
         reason = "this peer is waiting for a quorum to confirm the newest decision"
         reason = "; ".join(filter(None, (reason, attempt.describe_disk())))
+    elif finality.unconfirmed_decision is not None:
+        cause = "waiting_for_confirmations"
+        reason = (
+            f"the votes are counted, and {finality.confirmation_count:,} of "
+            f"{len(registry.members):,} peers have confirmed the result; it needs "
+            f"{finality.required_count:,}"
+        )
     elif report is None:
         reason = "the round is waiting for votes; no count has reached this peer"
     elif (report.progress.reachable_count or decision_quorum) < decision_quorum or (
@@ -67,4 +78,12 @@ def diagnose_round(
     if attempt is not None and attempt.voter.admitted_id is not None:
         vote_count = max(1, vote_count)
     quorum, missing = registry.compute_quorum(settings), tuple(heartbeats.first_unreachable_peers)
-    return cause, Progress(vote_count, quorum, reachable_count, reason, unreachable=missing)
+    progress = Progress(vote_count, quorum, reachable_count, reason, unreachable=missing)
+    if (participants := finality.unconfirmed_participants) is not None:
+        progress = replace(
+            progress,
+            vote_count=len(participants),
+            confirmation_count=finality.confirmation_count,
+            confirmation_quorum=finality.required_count,
+        )
+    return cause, progress

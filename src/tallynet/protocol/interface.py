@@ -27,6 +27,7 @@ class Table(enum.IntEnum):
     QUORUM_TIME = 9  # index 0: a round, and since when it has waited for the participation target
     CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
+    CONFIRMATIONS = 12  # index 0: the hash of the last `Final` decision, and its confirmations
 
 
 class Key(NamedTuple):
@@ -86,7 +87,7 @@ class VoteResult(Struct, frozen=True):
     attempt: int = 0  # the last that has acknowledged the vector; an aborted one if PENDING
 
 
-# Why the open round is not final. In the last two cases, the network is healthy.
+# Why the open round is not final. In the last four cases, the network is healthy.
 Cause = Literal[
     "storage_failing",
     "removed",
@@ -100,6 +101,7 @@ Cause = Literal[
     "waiting_for_votes",
     "waiting_for_intermittent_peers",  # the always-on peers are too few to supply the votes
     "deciding",
+    "waiting_for_confirmations",  # it is decided, and a majority of the peers has yet to store it
 ]
 
 
@@ -111,7 +113,7 @@ class PendingRemovals(Struct, frozen=True):
     reason: str
 
 
-class Status(Struct, frozen=True):
+class Status(Struct, frozen=True, kw_only=True):
     peer: int
     state: Literal["catching_up", "ready"]
     last_final_round: int
@@ -119,7 +121,7 @@ class Status(Struct, frozen=True):
     # log. None only if the peer is ready; another peer's disk may then be replaced.
     first_missing_round: int | None
     attempt: int
-    height: int
+    height: int  # of that attempt
     registered_count: int
     always_on_count: int  # the registered peers that are not intermittent
     decision_quorum: int  # how many of them a decision needs
@@ -133,6 +135,12 @@ class Status(Struct, frozen=True):
     cause: Cause
     vote: Literal["none", "pending", "admitted"]  # of this peer, in the open attempt
     pending_removals: PendingRemovals | None
+    # While the round waits for confirmations: its decision, and those that have followed it.
+    unconfirmed_decision_count: int = 0
+
+    @property
+    def undecided_height(self) -> int:
+        return self.height + self.unconfirmed_decision_count
 
 
 class AbortedAttempt(Struct, frozen=True):

@@ -56,6 +56,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
@@ -112,6 +113,7 @@ class Peer:
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)
+        self._finality = Finality(environment, disk, history, self._freshness)
         self._conflicts = ChainConflicts(environment, detector, random, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
@@ -174,6 +176,7 @@ class Peer:
             self._membership,
             self._repair,
             self._heartbeats,
+            self._finality,
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
@@ -317,6 +320,11 @@ class Peer:
 
     @property
     def last_final_round(self) -> int:
+        return self._finality.last_final_round
+
+    @property
+    def last_decided_round(self) -> int:
+        """It is `last_final_round` + 1 while that round waits for confirmations."""
         return self._history.last_final_round
 
     @property
@@ -366,6 +374,7 @@ class Peer:
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(reply)
+        self._finality.handle_freshness_reply(reply)
         self._forwarder.handle_reply(reply)
 
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
@@ -422,6 +431,7 @@ class Peer:
             archive_closed_sets(self._disk, history.get_last_height(round_number))
         erase_removed_voters(self._disk, history)
         self._freshness.handle_decisions(decisions)
+        self._finality.handle_new_height()
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
         history.truncate_tables()
@@ -463,11 +473,12 @@ class Peer:
             self._history,
             cell,
             self._freshness,
+            self._finality,
             self._labels,
             self._height_states,
             self._bases,
             self._meter.get_measured_uplink,
-            self._heartbeats.find_unreachable_peers,
+            self._heartbeats,
             self._repair,
             self._forwarder,
             delivery_seconds,

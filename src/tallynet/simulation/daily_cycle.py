@@ -38,7 +38,7 @@ class DailyCycle:
                 self._simulation.wipe_peer(node.index)
             node.start_process()
         if node.process is not None:
-            arguments = (node.process, self._simulation.last_final_round + 1)
+            arguments = (node.process, self._simulation.confirmations.last_confirmed_round + 1)
             self._scheduler.call_later(MAX_VISIT_SECONDS, self._end_long_visit, *arguments)
 
     def _end_long_visit(self, process: Process, round_number: int) -> None:

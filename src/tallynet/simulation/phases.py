@@ -147,7 +147,7 @@ class Phases:
     def _wait_for_core_round(self, round_number: int) -> None:
         def is_final() -> bool:
             self._extend_core()  # a membership change can raise the quorum
-            return self._simulation.last_final_round >= round_number
+            return self._simulation.confirmations.last_confirmed_round >= round_number
 
         description = f"round {round_number} with the core {self._core}"
         timeout = ROUND_TIMEOUT_SECONDS + self._sleep_seconds

@@ -118,7 +118,7 @@ class PromiseChecker:
             raise ViolationError("acknowledgement", f"{subject}: there is no such attempt")
         self._invariants.check_admission(height, peer, vote_id)
         is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
-        if round_number > process.peer.last_final_round and not is_saved:
+        if round_number > process.peer.last_decided_round and not is_saved:
             raise ViolationError("durability", f"{subject} is acknowledged before its fsync")
         if round_number in self.rounds:
             self._check_acknowledged_vote(round_number, peer, vote_id)
@@ -133,11 +133,11 @@ class PromiseChecker:
     def _is_refusal_valid(
         self, process: Process, round_number: int, vote_id: VoteId, state: VoteState
     ) -> bool:
-        peer, last_final_round = process.index, process.peer.last_final_round
+        peer, last_final_round = process.index, process.peer.last_decided_round
         if state is VoteState.CATCHING_UP and not process.peer.is_ready:
             return True
         if state is VoteState.ROUND_NOT_OPEN:
-            return round_number > last_final_round + 1
+            return round_number > process.peer.last_final_round + 1
         submissions = self._submissions[round_number]
         if state is VoteState.UNKNOWN and round_number <= last_final_round:
             # With its disk, a peer knows each vector that it has acknowledged.

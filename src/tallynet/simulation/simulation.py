@@ -11,6 +11,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.client import Client
+from tallynet.simulation.confirmations import ConfirmationChecker
 from tallynet.simulation.invariants import InvariantChecker
 from tallynet.simulation.ledger import Ledger
 from tallynet.simulation.machine import Machine, MachineClass
@@ -45,6 +46,7 @@ class Simulation:
         self.chain = Chain(self._environment)
         self.ledger = Ledger(self.hooks, self.chain)
         self.invariants = InvariantChecker(self.hooks, self.chain, self.ledger)
+        self.confirmations = ConfirmationChecker(self.hooks, self.chain, self.ledger)
         settings = scenario.genesis.settings
         self.promises = PromiseChecker(settings, self.chain, self.ledger, self.invariants)
         self.network = Network(self._environment)
@@ -59,6 +61,7 @@ class Simulation:
 
     @property
     def last_final_round(self) -> int:
+        """By the decisions. That round may still wait for confirmations."""
         return len(self.chain.finals)
 
     def sign_change(self, change: SignedChange) -> SignedChange:

@@ -59,6 +59,13 @@ class Epoch:
     def position(self) -> Position:
         return Position(self.height, self.previous_hash, self.round_number, self.attempt)
 
+    def is_server(self, peer: int) -> bool:
+        """Return whether `peer` can be chosen to relay, forward, merge, propose or repair."""
+        placement = self.layout.placement
+        return peer in self.registry.members and bool(
+            placement.is_dialable[peer] or placement.is_preferred_holder[peer]
+        )
+
 
 class History:
     """Reads old decisions from the disk. Only an abort or a rebalance adds an integer in memory."""
@@ -68,7 +75,8 @@ class History:
     ) -> None:
         """`absence_seconds` is the window of `recently_reachable`."""
         self.height = BOOTSTRAP_HEIGHT
-        self.last_final_round = 0
+        self.last_final_round = 0  # by the decisions; clients get `Finality.last_final_round`
+        self.needs_confirmations = False  # according to the decision of that round
         self.keyring = Keyring.from_genesis(genesis)  # of the current height
         self._genesis = genesis
         self._disk = disk
@@ -87,7 +95,9 @@ class History:
 
     @property
     def first_retained_round(self) -> int:
-        return max(1, self.last_final_round - self._genesis.settings.retained_round_count + 1)
+        """A round that may be unconfirmed displaces no tally."""
+        last_round = self.last_final_round - self.needs_confirmations
+        return max(1, last_round - self._genesis.settings.retained_round_count + 1)
 
     @property
     def recently_reachable(self) -> PeerSet:
@@ -181,6 +191,7 @@ class History:
         self._last_hash = decision.compute_hash()
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
+            self.needs_confirmations = decision.needs_confirmations
         elif isinstance(decision.outcome, Abort):
             self._aborted_rounds.append(decision.round_number)
         if decision.changes_registry:

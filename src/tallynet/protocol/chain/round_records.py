@@ -34,8 +34,10 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
     )
 
 
-def build_current_record(history: History, is_sealed: bool, progress: Progress) -> RoundRecord:
-    epoch = history.epoch
+def build_current_record(
+    history: History, height: int, is_sealed: bool, progress: Progress
+) -> RoundRecord:
+    epoch = history.load_epoch(height)
     return RoundRecord(
         round=epoch.round_number,
         state="sealed" if is_sealed else "open",

@@ -7,6 +7,7 @@ from msgspec import DecodeError, Meta, Struct
 from tallynet.consensus.messages import Incarnations, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
+from tallynet.protocol.records.confirmations import ConfirmationState
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
@@ -74,3 +75,17 @@ class FreshnessReply(Message, tag=7):
     # The wiped peers that the fleet can do without at that height. Any other waits for the next.
     tolerated: PeerSet = NO_PEERS
     confirms_copies: bool = False  # every server has answered the poll, and none as wiped
+    has_confirmations: bool = False  # if not, no peer has served a round that waits for them
+
+
+class ConfirmationRequest(AttemptMessage, tag=80):
+    """About the last round that is decided below `height`."""
+
+    state: ConfirmationState
+
+
+class ConfirmationReply(AttemptMessage, tag=81):
+    """The sender has fsynced the state of the request."""
+
+    state: ConfirmationState
+    confirmation_count: Natural

@@ -68,6 +68,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # At the next height, no other incarnation of these acceptors is fresh; see `Freshness`.
     incarnations: Incarnations = ()
     is_recovery: bool = False  # the operator's order, not a quorum, has chosen it
+    needs_confirmations: bool = False  # whether its `Final` waits for them; see `Finality`
 
     @property
     def changes_registry(self) -> bool:

@@ -46,6 +46,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     blocked_tallies: RoundRanges = ()
     has_blocked_votes: bool = False  # of the open round
     duplicate_indices: PeerSet = NO_PEERS  # a responder has refused a second key for each
+    has_confirmations: bool = False  # `Finality.has_majority` of any responder
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -58,6 +59,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
             self.has_blocked_votes or other.has_blocked_votes,
             self.duplicate_indices | other.duplicate_indices,
+            self.has_confirmations or other.has_confirmations,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

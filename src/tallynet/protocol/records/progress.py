@@ -27,6 +27,9 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     # Whether the votes of all intermittent peers would still not complete the round.
     needs_always_on_votes: bool = False
     unreachable: tuple[int, ...] = ()  # the lowest indices, while the heartbeats show no quorum
+    # Both are set while the round is decided, and waits for confirmations.
+    confirmation_count: int | None = None
+    confirmation_quorum: int | None = None
 
 
 def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Settings) -> bool:

@@ -84,6 +84,10 @@ class Registry:
         """The peers that are not intermittent. They decide, and only they can have a role."""
         return self.members.acceptors
 
+    @property
+    def has_intermittent_peers(self) -> bool:
+        return self.indices != self.acceptors
+
     @cached_property
     def cohorts(self) -> Mapping[str, PeerSet]:
         numbers = self.members.cohort_numbers

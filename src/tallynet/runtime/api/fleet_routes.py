@@ -40,6 +40,11 @@ class FleetRoutes:
             await asyncio.sleep(0)
         if (status := self._driver.get_status()).state != "ready":  # the list may be out of date
             raise ApiError(503, "catching_up", f"the peer is not ready: {explain_status(status)}")
+        unconfirmed = map(
+            self._requests.read_decision, range(status.height, status.undecided_height)
+        )
+        for encoded in filter(None, unconfirmed):
+            self._index_joins(Decision.decode_record(encoded))
         members = self._peer.registry.members  # a decision between two steps does not change it
         leaving = sorted(self._peer.keyring.accepted_removals)
         removed = sorted(self._peer.registry.removed)
@@ -63,7 +68,7 @@ class FleetRoutes:
             if count % _MEMBERS_PER_STEP == 0:
                 await asyncio.sleep(0)
         return build_json_response(
-            MemberList(status.last_final_round, entries, status.height, leaving, removed)
+            MemberList(status.last_final_round, entries, status.undecided_height, leaving, removed)
         )
 
     async def get_attendance(self, request: Request) -> Response:
@@ -92,16 +97,19 @@ class FleetRoutes:
             Attendance(round_number, status.attempt, reply.is_voting, cohorts)
         )
 
+    def _index_joins(self, decision: Decision) -> None:
+        next_round = decision.compute_next_position().round_number
+        self._first_rounds |= {member.index: next_round for member in decision.joins}
+
     def _index_decisions(self) -> bool:
         """Read the next decisions. Return whether there may be more."""
         finals: dict[int, PeerSet] = {}
         stop_height = self._next_height + _DECISIONS_PER_STEP
         while self._next_height < stop_height:
-            if (encoded := self._requests.read_decision(self._next_height)) is None:
+            if (encoded := self._requests.read_confirmed_decision(self._next_height)) is None:
                 break
             decision = Decision.decode_record(encoded)
-            next_round = decision.compute_next_position().round_number
-            self._first_rounds |= {member.index: next_round for member in decision.joins}
+            self._index_joins(decision)
             if isinstance(decision.outcome, Final):
                 finals[decision.round_number] = decision.outcome.participants
             self._next_height += 1

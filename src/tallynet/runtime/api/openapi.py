@@ -84,7 +84,7 @@ _OPERATIONS = {
         "Get a decision. Its SHA-256 is the previous_hash of the next one.",
         {200: MESSAGEPACK_TYPE},
         {**_READ_ERRORS, 404: "not_decided"},
-        ("timeout",),
+        ("include_unconfirmed", "timeout"),
     ),
     ("get", "/v1/genesis"): _Operation(
         "Get the genesis. Its SHA-256 is the previous_hash of the first decision.",
@@ -139,6 +139,7 @@ _PARAMETER_SCHEMAS = {
     "height": {"type": "integer", "format": "int64", "minimum": 1, "maximum": MAX_NUMBER},
     "start": {"type": "integer", "minimum": 0},
     "stop": {"type": "integer", "minimum": 0},
+    "include_unconfirmed": {"type": "boolean"},
     "permission": {"type": "string"},
     "task_digest": {"type": "string"},
     "timeout": {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS},

@@ -15,6 +15,12 @@ def parse_path_number(request: Request, name: str) -> int:
     return _parse_integer(name, request.path_parameters[name], 1, MAX_NUMBER)
 
 
+def parse_boolean(request: Request, name: str) -> bool:
+    if (text := request.query.get(name) or "false") not in ("true", "false"):
+        raise _build_error(name, text, "true or false")
+    return text == "true"
+
+
 def parse_row_range(request: Request, probe_count: int) -> tuple[int, int]:
     start = _parse_integer("start", request.query.get("start") or "0", 0, probe_count)
     stop = _parse_integer("stop", request.query.get("stop") or str(probe_count), start, probe_count)

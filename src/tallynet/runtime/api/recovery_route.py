@@ -33,10 +33,10 @@ class RecoveryRoute:
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ApiError(400, "invalid_body", str(error)) from error
         driver, order = self._driver, body.order
-        if driver.get_status().height <= order.height:
+        if driver.get_status().undecided_height <= order.height:
             plan = self._verify_request(body)
             log_warning("recovery_ordered", height=order.height, lost_peers=order.lost_peers)
-        while (height := driver.get_status().height) <= order.height:
+        while (height := driver.get_status().undecided_height) <= order.height:
             obstacle = self._peer.submit_recovery(plan, time.monotonic())
             driver.schedule_flush()
             if obstacle == QUORUM_REFUSAL:
@@ -61,7 +61,7 @@ class RecoveryRoute:
 
     def _find_mismatch(self, order: RecoveryOrder, body: RecoveryRequest) -> str:
         status, registry = self._driver.get_status(), self._peer.registry
-        if (order.proposer, order.height) != (status.peer, status.height):
+        if (order.proposer, order.height) != (status.peer, status.undecided_height):
             return f"the order is for peer {order.proposer} at height {order.height}"
         if tuple(removal.index for removal in body.removals) != order.lost_peers:
             return "the removals are not those of the lost peers"

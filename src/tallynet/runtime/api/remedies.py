@@ -7,7 +7,7 @@ from tallynet.protocol.interface import Cause, Status
 from tallynet.runtime.api.bodies import PeerStatus
 
 WAITING_CAUSES = frozenset[Cause]({"waiting_for_votes", "waiting_for_intermittent_peers"})
-HEALTHY_CAUSES = WAITING_CAUSES | frozenset[Cause]({"deciding"})
+HEALTHY_CAUSES = WAITING_CAUSES | frozenset[Cause]({"deciding", "waiting_for_confirmations"})
 
 REMEDIES: Mapping[Cause, str] = {
     "storage_failing": "Free space on this peer's disk, or repair it; the peer then resumes.",
@@ -25,6 +25,8 @@ REMEDIES: Mapping[Cause, str] = {
     "waiting_for_votes": "Run a learner, or submit a vote, on each peer that has not voted.",
     "waiting_for_intermittent_peers": "No action is needed: intermittent peers vote when they run.",
     "deciding": "No action is needed.",
+    "waiting_for_confirmations": "Intermittent peers confirm when they run. If most are gone for "
+    "good, remove them with `tallynet membership revoke --confirm-loss`.",
 }
 
 

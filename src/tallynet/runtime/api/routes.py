@@ -24,7 +24,12 @@ from tallynet.runtime.api.bodies import (
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.openapi import build_openapi_document
-from tallynet.runtime.api.parameters import parse_path_number, parse_row_range, parse_timeout
+from tallynet.runtime.api.parameters import (
+    parse_boolean,
+    parse_path_number,
+    parse_row_range,
+    parse_timeout,
+)
 from tallynet.runtime.api.remedies import REMEDIES, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
@@ -47,7 +52,7 @@ _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated o
 _WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
 
 _VOTE_CONFLICTS = {
-    VoteState.ROUND_CLOSED: "round {} is final without this vector",
+    VoteState.ROUND_CLOSED: "round {} has closed without this vector",
     VoteState.ROUND_NOT_OPEN: "round {} is not open yet",
     VoteState.ALREADY_VOTED: "this peer has voted with a different vector in round {}",
     VoteState.UNKNOWN: (
@@ -203,14 +208,17 @@ class Routes:
 
     async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")
-        decision = await self._poll_result(
-            lambda: self._requests.read_decision(height), parse_timeout(request)
-        )
+        read_decision = self._requests.read_confirmed_decision
+        if parse_boolean(request, "include_unconfirmed"):
+            read_decision = self._requests.read_decision
+        decision = await self._poll_result(lambda: read_decision(height), parse_timeout(request))
         if decision is not None:
             return Response(decision, MESSAGEPACK_TYPE)
         if not self._driver.is_ready:
             raise self._build_catching_up_error()
-        raise ApiError(404, "not_decided", f"this peer knows no decision at height {height}")
+        raise ApiError(
+            404, "not_decided", f"this peer knows no confirmed decision at height {height}"
+        )
 
     async def get_genesis(self, _: Request) -> Response:
         return Response(self._driver.directory.genesis.encoded, MESSAGEPACK_TYPE)

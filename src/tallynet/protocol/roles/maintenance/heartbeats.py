@@ -93,6 +93,11 @@ class Heartbeats:
             return NO_PEERS
         return self._history.epoch.registry.acceptors - self._find_reachable_peers(root)
 
+    def list_parents(self) -> list[int]:
+        """Return the other peers to which this one sends heartbeats."""
+        servers = (served.server for served in self._nodes.values())
+        return [peer for peer in servers if peer is not None and peer != self._identity.index]
+
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 

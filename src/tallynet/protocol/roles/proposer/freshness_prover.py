@@ -55,7 +55,9 @@ class FreshnessProver:
         acceptors = self._epoch.registry.acceptors
         return tuple(sorted(pair for pair in polled.items() if pair[0] in acceptors))
 
-    def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
+    def handle_poll_quorum(
+        self, responders: Responders, is_complete: bool, has_confirmations: bool
+    ) -> None:
         """`responders` have accepted nothing, which proves that the height is undecided."""
         confirms_copies = self._epoch.layout.fleet_rule.confirms_copies(responders)
         self.wiped |= responders.wiped
@@ -71,5 +73,5 @@ class FreshnessProver:
             return
         height = self._epoch.height
         self.confirmed |= self.requests.send_replies(
-            self._polled_number, height, height, self._tolerated, confirms_copies
+            self._polled_number, height, height, self._tolerated, confirms_copies, has_confirmations
         )

@@ -305,7 +305,7 @@ class Proposer:
         self._is_poll_complete = is_complete
         if is_complete:
             self.supervisor.losses.record_complete_poll(responders.members)
-        self._prover.handle_poll_quorum(responders, is_complete)
+        self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
         self._clock.schedule_check(self._clock.now)
 
     def _is_accept_in_progress(self, reply: RelayReply) -> bool:
@@ -354,6 +354,7 @@ class Proposer:
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
             incarnations=self._prover.list_incarnations(leader, is_recovery=False),
+            needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.

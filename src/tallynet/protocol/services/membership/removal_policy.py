@@ -14,6 +14,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.messages.membership import Verdict
 from tallynet.protocol.placement.placement import count_required_fragments
@@ -219,20 +220,7 @@ class RemovalPolicy:
 
     @cached_property
     def _recent_removals(self) -> tuple[bool, int]:
-        """Whether the fleet had intermittent peers, and how many silent ones it has removed.
-
-        Both count from the start of the last final round. Its votes prove that the deciding peers
-        were connected to a majority at that time or later.
-        """
-        history, registry = self._history, self._registry
-        first_height = history.list_heights(history.last_final_round).start
-        silent = NO_PEERS
-        for decision in map(history.get_decision, range(first_height, self._epoch.height)):
-            unconfirmed = (item for item in decision.removals if not item.is_loss_confirmed)
-            silent |= collect_indices(unconfirmed) - decision.reachable
-        earlier = history.build_epoch(first_height).registry if silent else registry
-        has_intermittent_peers = any(item.indices != item.acceptors for item in (earlier, registry))
-        return has_intermittent_peers, len(silent & earlier.indices)
+        return count_recent_removals(self._history)
 
     def _explain_delay(
         self, pending: PeerSet, confirmed: PeerSet, joined: PeerSet, fleet: FleetState

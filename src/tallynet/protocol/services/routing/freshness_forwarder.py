@@ -70,6 +70,7 @@ class FreshnessForwarder:
                     reply.undecided_height,
                     reply.tolerated,
                     reply.confirms_copies,
+                    reply.has_confirmations,
                 )
                 if not level.requests:
                     del self._levels[index]

@@ -1,0 +1,152 @@
+"""Whether the last decided round is final. See journal/min-1-minority-finalizes.md.
+
+With intermittent peers, the acceptors can be a minority of the registry. A round that they have
+decided is therefore *unconfirmed*, and hidden from clients, until two further phases have ended:
+
+1. A majority of all registered peers has fsynced the decision and its labels.
+2. A quorum of the acceptors has fsynced that fact. So the poll that answers a new process finds
+   out whether any peer can have served the round.
+
+A peer votes in the next round only after that, so every earlier decided round is final.
+"""
+
+import math
+from functools import partial
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.recent_removals import count_recent_removals
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.history import FreshnessReply
+from tallynet.protocol.records.confirmations import EMPTY_STATE, FINAL_STATE, ConfirmationState
+from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.records.serialization import decode_value, encode_value
+from tallynet.protocol.replication.freshness import Freshness
+
+_KEY = Key(Table.CONFIRMATIONS, 0)
+
+
+class Finality:
+    def __init__(
+        self, environment: Environment, disk: Disk, history: History, freshness: Freshness
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._identity = environment.identity
+        self._disk = disk
+        self._history = history
+        self._freshness = freshness
+        self._own = PeerSet.from_indices([environment.identity.index])
+        self._decision: Decision | None = None  # the last one that has needed confirmations
+        self.state = FINAL_STATE  # the fsynced part of `_written_state`
+        self._written_state = FINAL_STATE
+        self.required_count = 0
+        self._reported_count: int | None = None  # by a server that has this peer's confirmation
+        self._unconfirmed_height: float = math.inf  # at which a poll has found no majority
+        self.handle_new_height()
+
+    @property
+    def height(self) -> int:
+        return self._history.height
+
+    @property
+    def last_final_round(self) -> int:
+        return self._history.last_final_round - (not self.state.is_final)
+
+    @property
+    def unconfirmed_decision(self) -> Decision | None:
+        return None if self.state.is_final else self._decision
+
+    @property
+    def unconfirmed_participants(self) -> PeerSet | None:
+        if (decision := self.unconfirmed_decision) is None:
+            return None
+        assert isinstance(decision.outcome, Final)
+        return decision.outcome.participants
+
+    @property
+    def has_majority(self) -> bool:
+        """Whether the last decided round has needed confirmations, and has enough of them."""
+        return self._history.needs_confirmations and self._written_state.has_majority
+
+    @property
+    def confirmation_count(self) -> int:
+        if self.state.has_majority:
+            return self.required_count
+        peers = self.state.peers & self._history.epoch.registry.indices
+        return max(len(peers), self._reported_count or 0)
+
+    @property
+    def is_caught_up(self) -> bool:
+        """Whether this peer has every round that was final before its process started.
+
+        An intermittent peer may stop once it is ready, so a server must have its confirmation.
+        """
+        if (decision := self.unconfirmed_decision) is None:
+            return True
+        if self._freshness.get_acceptor_status(decision.height + 1) is AcceptorStatus.FRESH:
+            return True  # the decision is newer than this process
+        if self._identity.certificate.is_intermittent and self._reported_count is None:
+            return False
+        return self._history.height >= self._unconfirmed_height
+
+    def handle_new_height(self) -> None:
+        history = self._history
+        if not history.needs_confirmations:
+            self._decision = None
+            self.state = self._written_state = FINAL_STATE
+            return
+        if self._decision is None or self._decision.round_number != history.last_final_round:
+            self._load_state(history.get_final(history.last_final_round)[0])
+        if not self._written_state.is_final:
+            self.required_count = self._compute_required_count()
+            self.merge_state(ConfirmationState(self._own))
+
+    def handle_freshness_reply(self, reply: FreshnessReply) -> None:
+        if reply.nonce == self._identity.nonce and not reply.has_confirmations:
+            self._unconfirmed_height = min(self._unconfirmed_height, reply.undecided_height)
+
+    def record_server_count(self, confirmation_count: int) -> None:
+        if self._reported_count is None:
+            self._outbox.notify_progress()
+        self._reported_count = confirmation_count
+
+    def merge_state(self, other: ConfirmationState) -> None:
+        if self._decision is None:
+            return
+        state, registry = self._written_state | other, self._history.epoch.registry
+        if state.acceptors or len(state.peers & registry.indices) >= self.required_count:
+            state |= ConfirmationState(acceptors=self._own & registry.acceptors)
+        quorum = registry.compute_decision_quorum(self._identity.settings)
+        if len(state.acceptors & registry.acceptors) >= quorum:
+            state = FINAL_STATE
+        if state != self._written_state:
+            self._written_state = state
+            self._disk.write_row(_KEY, encode_value((self._decision.compute_hash(), state)))
+            self._disk.call_after_sync(partial(self._handle_sync, self._decision, state))
+
+    def _load_state(self, decision: Decision) -> None:
+        self._decision, self._reported_count, state = decision, None, EMPTY_STATE
+        if (row := self._disk.read_row(_KEY)) is not None:
+            decision_hash, stored = decode_value(row, tuple[bytes, ConfirmationState])
+            state = stored if decision_hash == decision.compute_hash() else state
+        self.state = self._written_state = state
+
+    def _compute_required_count(self) -> int:
+        """Count the removed peers that may only be cut off, up to the quorum of votes.
+
+        `RemovalPolicy` keeps that quorum a majority of both, unless the operator overrides it.
+        """
+        registry = self._history.epoch.registry
+        peer_count = len(registry.members) + count_recent_removals(self._history)[1]
+        return min(peer_count // 2 + 1, registry.compute_quorum(self._identity.settings))
+
+    def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:
+        if decision is self._decision:
+            self.state = state
+            self._clock.schedule_check(self._clock.now)
+            if state.is_final:
+                self._outbox.notify_progress()

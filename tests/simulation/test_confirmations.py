@@ -1,0 +1,193 @@
+"""With intermittent peers, a round is final only once a majority of all peers has its result."""
+
+from collections import defaultdict
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.genesis import Removal
+from tallynet.protocol.messages.history import ConfirmationReply, ConfirmationRequest
+from tallynet.protocol.replication.finality import Finality
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tallynet.simulation.violation import ViolationError
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    get_status,
+    join_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+SERVERS, PHONES = range(5), range(5, 15)  # a round needs 9 votes and 8 confirmations
+
+
+def start_fleet(peer_count=PHONES.stop, server_count=SERVERS.stop, **settings):
+    members = [build_member(i, is_intermittent=i >= server_count) for i in range(peer_count)]
+    return start_network(members, FIXED_RATES, **settings)
+
+
+def decide_round(simulation):
+    """Only the servers have the result, since the phones sleep before the last votes."""
+    admit_votes(simulation, PHONES[:4])
+    simulation.stop_peers(PHONES)
+    run_round(simulation, SERVERS)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    return simulation
+
+
+def visit_until_ready(simulation, phones):
+    """Kill each phone in the step in which it becomes ready."""
+
+    def stop_ready_phone(process):
+        if process.index in phones and process.peer.is_ready:
+            process.node.stop_process()
+
+    simulation.hooks.on_progress.append(stop_ready_phone)
+    for phone in phones:
+        (node := simulation.nodes[phone]).start_process()
+        simulation.wait_until(lambda node=node: node.process is None, TIMEOUT_SECONDS, "a visit")
+    simulation.hooks.on_progress.remove(stop_ready_phone)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+
+def list_final_rounds(simulation):
+    return {process.peer.last_final_round for process in simulation.list_processes()}
+
+
+def decide_in_minority(simulation):
+    admit_votes(simulation, PHONES[:8])
+    cut = simulation.cut_off_peers(SERVERS[:3])
+    run_round(simulation, SERVERS[:3])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    return cut
+
+
+def test_cut_off_quorum_of_the_acceptors_finalizes_nothing_until_the_partition_heals():
+    cut = decide_in_minority(simulation := start_fleet())
+    assert list_final_rounds(simulation) == {0}
+
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {1}
+
+
+def test_simulator_detects_a_round_that_a_minority_has_confirmed(monkeypatch):
+    monkeypatch.setattr(Finality, "_compute_required_count", lambda _: 3)
+    with pytest.raises(ViolationError, match="calls round 1 final"):
+        decide_in_minority(start_fleet())
+
+
+def test_confirmations_of_separate_visits_count_once_for_each_phone():
+    simulation = decide_round(start_fleet())
+    visit_until_ready(simulation, [5, 14, 5, 14])
+    status = get_status(simulation, 0)
+    assert (status.cause, status.last_final_round) == ("waiting_for_confirmations", 0)
+    assert (status.progress.confirmation_count, status.progress.confirmation_quorum) == (7, 8)
+
+    visit_until_ready(simulation, [6])
+    assert list_final_rounds(simulation) == {1}
+
+
+def test_confirmations_survive_a_restart_of_all_servers():
+    simulation = decide_round(start_fleet())
+    visit_until_ready(simulation, PHONES[:2])
+    simulation.stop_peers(SERVERS)
+    start_peers(simulation, SERVERS)
+    visit_until_ready(simulation, PHONES[2:3])
+    assert list_final_rounds(simulation) == {1}
+
+
+@pytest.mark.parametrize("lost_servers", [(0, 1), (2, 3), (4, 0)])
+def test_confirmations_survive_the_loss_of_two_servers(lost_servers):
+    simulation = decide_round(start_fleet())
+    visit_until_ready(simulation, PHONES[:2])
+    simulation.stop_peers(lost_servers)
+    visit_until_ready(simulation, PHONES[2:3])
+    assert list_final_rounds(simulation) == {1}
+
+
+def test_confirmations_survive_a_join():
+    simulation = decide_round(start_fleet())
+    visit_until_ready(simulation, PHONES[:2])
+    join_peers(simulation, 1)
+    assert list_final_rounds(simulation) == {0}  # 8 of 16
+    visit_until_ready(simulation, PHONES[2:3])
+    assert list_final_rounds(simulation) == {1}
+
+
+def test_phone_whose_parent_reaches_no_server_is_ready_only_with_the_final_round():
+    simulation = decide_round(start_fleet())
+    layout = simulation.chain.epoch.layout
+    parent = layout.ranked[layout.get_parent_node(layout.get_node(PHONES[-1]))]
+    others = PeerSet.from_indices(set(range(PHONES[-1])) - {parent})
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([parent]), others))
+    visit_until_ready(simulation, PHONES[:3])
+    assert list_final_rounds(simulation) == {0, 1}
+
+    start_peers(simulation, PHONES[-1:])
+    assert get_status(simulation, PHONES[-1]).last_final_round == 1
+
+
+def test_removal_of_silent_phones_does_not_make_a_minority_a_majority():
+    simulation = start_fleet(peer_count=21)
+    admit_votes(simulation, range(10, 19))
+    simulation.cut_off_peers(range(10))
+    run_round(simulation, range(10))
+    simulation.request_removal(simulation.nodes[0].process, [19, 20])
+    simulation.wait_until(lambda: len(simulation.registered) == 19, TIMEOUT_SECONDS, "removal")
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {0}
+
+
+def test_confirmed_loss_of_most_phones_ends_the_wait():
+    simulation = decide_round(start_fleet())
+    process = simulation.nodes[0].process
+    removals = [simulation.sign_change(Removal(i, is_loss_confirmed=True)) for i in PHONES]
+    process.call_peer(process.peer.requests.submit_removals, removals)
+    process.request_flush()
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {1}
+    run_round(simulation, SERVERS)
+    assert list_final_rounds(simulation) == {2}
+
+
+def test_unconfirmed_round_displaces_no_retained_tally():
+    simulation = decide_round(start_fleet(retained_round_count=1))
+    start_peers(simulation, PHONES)
+    decide_round(simulation)
+    assert list_final_rounds(simulation) == {1}
+    assert simulation.nodes[0].process.peer.requests.is_retained(1)
+    read_tally(simulation, 0, 1)
+
+
+def test_fan_in_is_that_of_the_relay_tree():
+    simulation, senders = start_fleet(peer_count=120, server_count=24), defaultdict(set)
+
+    def record_sender(process, destination, frame):
+        if ConfirmationRequest in map(type, frame):
+            senders[destination].add(process.index)
+
+    simulation.hooks.on_send.append(record_sender)
+    submit_votes(simulation, simulation.nodes)
+    simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
+    fanout = simulation.chain.epoch.layout.placement.relay_fanout
+    assert max(map(len, senders.values())) <= 2 * fanout < 60  # the root also has its own node
+
+
+@pytest.mark.parametrize("server_count", [5, 15])
+def test_no_confirmation_is_sent_after_the_final_round_or_without_intermittent_peers(server_count):
+    simulation = start_fleet(server_count=server_count)
+    counts = count_sent_messages(simulation)
+    run_round(simulation, simulation.nodes)
+    simulation.scheduler.advance_time(5)
+    assert bool(counts[ConfirmationRequest]) == (server_count == 5)
+    counts.clear()
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert counts[ConfirmationRequest] == counts[ConfirmationReply] == 0
