@@ -42,15 +42,16 @@ def parse_arguments() -> argparse.Namespace:
 
 def iterate_rounds(
     fleet: Fleet, target_percent: int, timeout_hours: float
-) -> Iterator[tuple[NDArray[np.float64], float]]:
-    """Yield the time of each device's vote and the round's duration, in seconds from its start."""
+) -> Iterator[tuple[NDArray[np.float64], float, float]]:
+    """Yield the seconds from a round's start to each device's vote, its decision and its end."""
     count = len(fleet.devices)
-    final_times = fleet.compute_ideal_final_times(
+    rounds = fleet.compute_ideal_rounds(
         compute_quorum(count), compute_share(count, target_percent), timeout_hours * HOUR_SECONDS
     )
-    for start, end in itertools.pairwise(final_times):  # the first round begins with the genesis
+    # The first round is skipped, since it begins with the genesis.
+    for (_, start), (decision_time, end) in itertools.pairwise(rounds):
         times = np.array([device.find_vote_time(start) for device in fleet.devices])
-        yield times - start, end - start
+        yield times - start, decision_time - start, end - start
 
 
 def compute_smallest_share(groups: ArrayLike, has_voted: NDArray[np.bool_]) -> float:
@@ -64,8 +65,10 @@ def print_target_row(
     rows = []
     for fleet, cohorts in schedules:
         zones = [device.time_zone for device in fleet.devices]
-        for vote_times, duration in iterate_rounds(fleet, target_percent, timeout_hours):
-            has_voted = vote_times <= duration
+        for vote_times, decision_time, duration in iterate_rounds(
+            fleet, target_percent, timeout_hours
+        ):
+            has_voted = vote_times <= decision_time
             shares = [compute_smallest_share(groups, has_voted) for groups in (zones, cohorts)]
             rows.append((duration, has_voted.mean(), *shares))
     durations, voted_shares, *smallest_shares = np.transpose(rows)
@@ -81,7 +84,7 @@ def print_estimate_rows(fleets: Sequence[Fleet]) -> None:
     change_counts = []
     for fleet in fleets:
         quorum = compute_quorum(len(fleet.devices))
-        for vote_times, _ in iterate_rounds(fleet, target_percent=0, timeout_hours=0):
+        for vote_times, *_ in iterate_rounds(fleet, target_percent=0, timeout_hours=0):
             times, estimator = sorted(vote_times), QuorumEstimator(len(vote_times), quorum)
             quorum_time, estimates = times[quorum - 1], []
             for now in range(int(times[0]), int(quorum_time), CHECK_INTERVAL_SECONDS):

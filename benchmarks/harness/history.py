@@ -124,16 +124,6 @@ class History:
         acceptors = self.get_registered_peers(round_number) - self.workload.intermittent_peers
         return len(peers & acceptors) >= compute_quorum(len(acceptors))
 
-    def find_deciding_minority(self, round_number: int, start: float, stop: float) -> set[int]:
-        """Return the peers that are cut off at some time in the interval, if they can decide.
-
-        They can only if other peers are intermittent, and they are a quorum of the acceptors.
-        """
-        if not self.workload.intermittent_peers:
-            return set()
-        peers = {fault.peer for fault in self.list_faults(start, stop) if fault.kind == "cut_off"}
-        return peers if self.has_acceptor_quorum(round_number, peers) else set()
-
     @cached_property
     def _replies(self) -> dict[tuple[str, int | None], list[Exchange]]:
         replies = defaultdict(list)

@@ -26,26 +26,28 @@ from tests.harness.histories import (
     find_rules,
 )
 
+MINORITY_RULES = {"final_behind_cut", "cut_off_vote_final", "final_without_quorum_online"}
+
 
 def build_visitor(*start_times):
     return Device("outbound_only", 30, False, [Session(t, t + 30, True) for t in start_times])
 
 
-def test_ideal_server_finishes_a_round_at_the_visit_that_completes_the_quorum():
-    devices = [build_visitor(10, 100), build_visitor(20, 200), build_visitor(50, 300)]
-    assert Fleet(devices, 1_000, 10).compute_ideal_final_times(quorum=2) == [20, 100, 300]
-    assert Fleet(devices, 300, 10).compute_ideal_final_times(quorum=2) == [20, 100]
+def test_ideal_server_decides_at_the_quorum_of_votes_and_finalizes_at_a_majority_of_visits():
+    devices = [build_visitor(10, 100, 400), build_visitor(20, 200, 500), build_visitor(50, 300)]
+    assert Fleet(devices, 1_000, 10).compute_ideal_rounds(quorum=2) == [(20, 100), (300, 500)]
+    assert Fleet(devices, 500, 10).compute_ideal_final_times(quorum=2) == [100]
 
 
 @pytest.mark.parametrize(
-    ("training_seconds", "end_time", "expected_time"), [(45, 99, 45), (70, 99, 50), (70, 43, 43)]
+    ("training_seconds", "end_time", "expected_time"), [(40, 99, 45), (70, 99, 50), (70, 43, 43)]
 )
 def test_ideal_server_waits_for_a_vote_a_departure_or_the_straggler_timeout(
     training_seconds, end_time, expected_time
 ):
     straggler = Device("inbound", training_seconds, True, [Session(0, end_time)])
-    fleet = Fleet([build_visitor(0, 40), build_visitor(0, 40), straggler], 60, 10)
-    assert fleet.compute_ideal_final_times(quorum=2) == [0, expected_time]
+    fleet = Fleet([build_visitor(0, 5, 40, 55), build_visitor(0, 40, 55), straggler], 60, 10)
+    assert fleet.compute_ideal_rounds(quorum=2) == [(0, 5), (expected_time, 55)]
 
 
 @pytest.mark.parametrize(("ideal_count", "expected_count"), [(3, 2), (5, 4), (6, 5), (11, 9)])
@@ -130,9 +132,9 @@ def build_intermittent_history(intermittent_peers, faults, early_voters=()):
     [
         ({2, 3, 4}, {"down": [2, 3, 4]}, [], set()),
         ({2, 3, 4}, {"down": [0]}, [], {"final_without_quorum_online"}),
-        # A minority with the acceptors finishes the open round, but only with votes that it has.
-        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3, 4], set()),
-        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3], {"final_behind_cut"}),
+        # A minority finalizes nothing, even with all acceptors and the votes of the other peers.
+        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3, 4], MINORITY_RULES),
+        ({2, 3, 4}, {"cut_off": [0, 1]}, [2, 3], MINORITY_RULES),
         ({0, 1}, {"cut_off": [0, 1]}, [2, 3, 4], {"final_behind_cut", "cut_off_vote_final"}),
     ],
 )

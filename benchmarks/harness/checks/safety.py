@@ -156,7 +156,7 @@ def _get_non_final_round(exchange: Exchange) -> float:
 
 
 def check_quorum(history: History) -> Violations:
-    """A round needs votes from 60% of all peers, and 60% of the acceptors online on one side."""
+    """A round needs votes from 60% of all peers, and 60% of the acceptors online and connected."""
     for round_number, record in history.records.items():
         if not history.has_quorum(round_number, set(record["participants"])):
             yield "below_quorum", f"round {round_number}: {len(record['participants'])} votes"
@@ -164,35 +164,24 @@ def check_quorum(history: History) -> Violations:
         stop_time = history.final_times[round_number] + history.clock_tolerance
         # The decision was made between the last submission and the first read of the result.
         start_time = history.get_last_submit_time(round_number) - history.clock_tolerance
-        online = history.find_healthy_peers(("down", "muted", "paused"), start_time, stop_time)
-        majority = history.find_healthy_peers(("cut_off",), start_time, stop_time)
-        minority = history.find_deciding_minority(round_number, start_time, stop_time)
-        sides = online & majority, online & minority
-        if not any(history.has_acceptor_quorum(round_number, side) for side in sides):
+        kinds = "down", "cut_off", "muted", "paused"
+        online_peers = history.find_healthy_peers(kinds, start_time, stop_time)
+        if not history.has_acceptor_quorum(round_number, online_peers):
             yield "final_without_quorum_online", f"round {round_number}"
         for fault in history.faults:
             submit_time = submit_times.get(fault.peer, -math.inf)
             is_during_fault = fault.begin_time < submit_time and stop_time < fault.end_time
-            is_cut_off = fault.kind == "cut_off" and fault.peer not in minority
-            if (is_cut_off or fault.kind == "muted") and is_during_fault:
+            if fault.kind in ("cut_off", "muted") and is_during_fault:
                 yield "cut_off_vote_final", f"round {round_number}, peer {fault.peer}"
 
 
 def check_partitions(history: History) -> Violations:
-    """A peer that is cut off cannot know a result that has a vote from after the cut.
-
-    A minority with a quorum of the acceptors may count its own votes. They are under 60%, so it
-    finishes at most the round that was open at the cut.
-    """
+    """A peer that is cut off cannot know a result that has a vote from after the cut."""
     cuts = defaultdict(list)
     for fault in history.faults:
         if fault.kind == "cut_off":
             cuts[fault.peer].append(fault)
-    submit_times = {}  # by round: of the last vote that no cut-off peer can have
-    for number, times in history.submit_times.items():
-        interval = history.get_last_submit_time(number), history.final_times[number]
-        minority = history.find_deciding_minority(number, *interval)
-        submit_times[number] = max((t for p, t in times.items() if p not in minority), default=0)
+    submit_times = {number: history.get_last_submit_time(number) for number in history.records}
     for exchange in history.exchanges:
         for cut in cuts.get(exchange.peer, ()):
             submit_time = submit_times.get(exchange.get_final_round(), -math.inf)

@@ -33,6 +33,8 @@ class Application:
             await self._read_labels(peer, number - 1)
         if session.is_visit:
             while (await self._submit_vote(peer, number)).body.get("code") == "round_closed":
+                if await self._auditor.wait_until_ready(peer, 0) < number:
+                    return  # the round waits for further confirmations
                 await self._read_labels(peer, number)
                 number += 1
             return

@@ -43,6 +43,13 @@ class Device:
                 return open_time + self.training_seconds
         return math.inf
 
+    def find_confirmation_time(self, decision_time: float) -> float:
+        """Return when the device first runs after `decision_time`, or infinity."""
+        for session in self.sessions:
+            if decision_time < (session.start if session.is_visit else session.end):
+                return max(decision_time, session.start)
+        return math.inf
+
 
 @dataclass(frozen=True)
 class Fleet:
@@ -53,13 +60,18 @@ class Fleet:
     def compute_ideal_final_times(
         self, quorum: int, target: int = 0, target_timeout_seconds: float = 0.0
     ) -> list[float]:
-        """Return when a server that is always available and has no latency makes each round final.
+        return [end for _, end in self.compute_ideal_rounds(quorum, target, target_timeout_seconds)]
+
+    def compute_ideal_rounds(
+        self, quorum: int, target: int = 0, target_timeout_seconds: float = 0.0
+    ) -> list[Interval]:
+        """Return when a server without outages or latency decides each round, and makes it final.
 
         From the vote that completes the quorum, it waits for `target` votes or their timeout. It
-        then waits until every online device has voted, or for the straggler timeout. A visit
-        takes no time.
+        then waits until every online device has voted, or for the straggler timeout. The round is
+        final once a majority of the devices has run since then. A visit takes no time.
         """
-        final_times: list[float] = []
+        rounds: list[Interval] = []
         open_time = -1e-9  # sessions that start at time 0 vote at once
         while True:
             vote_times = [device.find_vote_time(open_time) for device in self.devices]
@@ -73,10 +85,12 @@ class Fleet:
                 if not session.is_visit and session.start < vote_time
             )
             ends = (end for start, end in stragglers if start <= wait_end < end)
-            open_time = min(next(ends, wait_end), wait_end + self.straggler_timeout_seconds)
+            decision_time = min(next(ends, wait_end), wait_end + self.straggler_timeout_seconds)
+            times = sorted(device.find_confirmation_time(decision_time) for device in self.devices)
+            open_time = times[len(times) // 2]
             if open_time >= self.duration_seconds:
-                return final_times
-            final_times.append(open_time)
+                return rounds
+            rounds.append((decision_time, open_time))
 
     def count_online(self, intervals: Sequence[Interval]) -> dict[str, float]:
         """Return the minimum, mean and maximum number of `intervals` that overlap at a time."""
