@@ -1,0 +1,85 @@
+"""What clients and the operator's commands get from real peers while a round is unconfirmed."""
+
+import pytest
+
+from tallynet.client import ApiError, NotFinalError, RoundClosedError, RoundNotOpenError
+from tallynet.cluster.manifest import load_cluster
+from tallynet.embedding import EmbeddedPeer
+from tests.cli.test_intermittent import create_network
+from tests.cluster.support import (
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    create_clients,
+    run_command,
+    submit_votes,
+    wait_until,
+)
+
+SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmations
+VOTE = [0] * PROBE_COUNT
+
+
+def vote_in_visit(cluster, index):
+    with EmbeddedPeer(cluster.directory / f"peers/{index:04}") as peer:
+        round_number = peer.wait_until_ready(HANG_TIMEOUT_SECONDS).last_final_round + 1
+        return peer.client.submit_vote(round_number, VOTE, HANG_TIMEOUT_SECONDS)
+
+
+@pytest.fixture
+def cluster(tmp_path, free_ports):
+    """Round 1 is decided, and only the servers have its result."""
+    create_network(tmp_path, free_ports, len(SERVERS), PHONES.stop)
+    cluster = load_cluster(tmp_path / "network")
+    try:
+        run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in SERVERS))
+        for index in PHONES[:2]:
+            vote_in_visit(cluster, index)
+        submit_votes(create_clients(cluster.select_peers(SERVERS)), 1)
+        client = cluster.peers[0].create_client()
+        wait_until(lambda: client.get_status().cause == "waiting_for_confirmations")
+        yield cluster
+    finally:
+        run_command("cluster", "stop", cluster.directory)
+
+
+def test_no_route_serves_the_round_until_visits_have_confirmed_it(cluster):
+    assert vote_in_visit(cluster, PHONES[0]).round == 1
+    client = cluster.peers[0].create_client()
+    status, record, members = client.get_status(), client.get_record(1), client.get_members()
+    assert (status.last_final_round, status.height, status.undecided_height) == (0, 2, 3)
+    assert (record.state, record.participants, record.labels_digest) == ("sealed", [], None)
+    assert {member.last_round for member in members.members} == {None}
+    for name in ("final_rounds", "aborted_attempts"):
+        assert f"tallynet_{name}_total 0.0" in client.get_metrics()
+    for read_result in (client.get_labels, client.get_tally):
+        with pytest.raises(NotFinalError, match="have confirmed the result; it needs 5"):
+            read_result(1, timeout=0)
+    with pytest.raises(ApiError, match="no confirmed decision"):
+        client.get_decision(2)
+    with pytest.raises(RoundNotOpenError):
+        client.submit_vote(2, VOTE)
+
+    vote_in_visit(cluster, PHONES[1])
+    assert client.get_record(1, HANG_TIMEOUT_SECONDS).participants == [0, 1, 2, 3, 4]
+
+
+def test_phone_without_a_vote_gets_a_definite_answer(cluster):
+    with pytest.raises(RoundClosedError):
+        vote_in_visit(cluster, PHONES[-1])
+
+
+@pytest.mark.parametrize("lost_servers", [(), (1, 2)])
+def test_operator_ends_the_wait_after_the_loss_of_all_phones(cluster, tmp_path, lost_servers):
+    directory, path = cluster.directory, tmp_path / "removals.json"
+    client, server_directory = cluster.peers[0].create_client(), directory / "peers/0000"
+    decision = client.get_decision(2, include_unconfirmed=True)
+    if lost_servers:
+        run_command("cluster", "stop", directory, *(f"--peer={i}" for i in lost_servers))
+        options = ["--after-round=0", *(f"--lost={i}" for i in lost_servers)]
+        run_command("cluster", "recover", directory, server_directory, *options)
+        assert client.get_status().last_final_round == 0
+    run_command("membership", "revoke", directory, *PHONES, "--confirm-loss", "--output", path)
+    run_command("membership", "submit", server_directory, path)
+
+    assert client.get_record(1, HANG_TIMEOUT_SECONDS).state == "final"
+    assert client.get_decision(2) == decision
