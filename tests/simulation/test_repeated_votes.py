@@ -197,3 +197,20 @@ def test_acknowledgement_is_repeated_although_the_abort_has_lost_the_vote():
 
     assert poll_vote(simulation, 12, FIRST) is VoteState.ACKNOWLEDGED
     assert poll_vote(simulation, 12, SECOND) is VoteState.ROUND_CLOSED
+
+
+def test_refused_vector_stays_refused_while_the_acknowledged_one_is_unreachable():
+    members = [build_member(index, accepts_inbound=index < 9) for index in range(10)]
+    simulation, voter = start_network(members, holders_per_cell=3), 9
+    simulation.clients[voter].set_vector(1, FIRST)
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+    simulation.stop_peers(simulation.chain.epoch.layout.get_cell(voter).holders)
+    simulation.wait_until(
+        lambda: get_status(simulation, voter).attempt > 1, TIMEOUT_SECONDS, "the abort"
+    )
+
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED

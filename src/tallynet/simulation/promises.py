@@ -155,6 +155,7 @@ class PromiseChecker:
         # A pending vector is refused only for one that an earlier process has had admitted.
         submission = submissions.get((peer, vote_id))
         is_taken = submission is not None and submission.start_count == process.start_count
+        is_taken &= not (submission and submission.is_refused)  # a refusal may be repeated
         is_displaced = process.peer.requests.get_status().vote == "admitted" and (
             self._invariants.get_admitted_id(self._chain.observe_process(process), peer) != vote_id
         )

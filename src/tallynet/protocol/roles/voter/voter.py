@@ -107,12 +107,14 @@ class Voter:
         self._codec.prepare_slices(self._cell.slice_count)
 
     def submit_vote(self, vote: Vote) -> VoteResult:
+        vote_id = get_vote_id(vote.digest)
         if self._saved is None:
+            if (refusal := self._find_refusal(vote_id)) is not None:
+                return VoteResult(refusal)
             self._detector.adopt_suspicions(self._absent)
             self._save_vote(vote)
             self.check_timeouts()
         assert self._saved is not None
-        vote_id = get_vote_id(vote.digest)
         if self.admitted_id == vote_id and vote.digest != self._saved.digest:
             # It was sent before the disk was lost. Only a saved vote is resubmitted after an abort.
             self._save_vote(vote)
@@ -135,6 +137,16 @@ class Voter:
 
     def _find_earlier_attempt(self, vote_id: VoteId) -> int:
         return find_admitted_attempt(self._disk, self._epoch.aborted_heights, vote_id)
+
+    def _find_refusal(self, vote_id: VoteId) -> VoteState | None:
+        """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
+        heights = self._epoch.aborted_heights
+        admitted = [h for h in heights if self._disk.read_row(Key(Table.ADMISSION, h)) is not None]
+        if not admitted or self._find_earlier_attempt(vote_id):
+            return None
+        # An attempt before those may have admitted `vote_id` from a disk that is lost.
+        is_certain = self._is_fresh or admitted[0] == heights.start
+        return VoteState.ALREADY_VOTED if is_certain else VoteState.UNKNOWN
 
     def _classify_other_vector(self) -> VoteState:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
