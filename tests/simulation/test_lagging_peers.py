@@ -118,3 +118,16 @@ def test_phones_that_wait_for_a_server_exchange_no_padding():
     submit_votes(simulation, range(10))
     simulation.scheduler.advance_time(60)
     assert peers == {0, 1, 2}
+
+
+@pytest.mark.parametrize("server", range(3))
+def test_phones_leave_a_server_that_receives_no_full_sized_packet(server):
+    """The phones alone are a quorum, with which that server can make itself the only holder."""
+    members = [build_member(index, accepts_inbound=index < 3) for index in range(10)]
+    simulation = start_network(members, FIXED_RATES, **LARGE_TASK)
+    simulation.network.path_mtus[server] = PATH_MTU
+    others = set(range(10)) - {server}
+    for round_number in (1, 2):
+        submit_votes(simulation, range(10))
+        simulation.wait_for_round(round_number, 200)
+        simulation.wait_for_catch_up(others, 60)

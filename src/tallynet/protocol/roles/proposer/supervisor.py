@@ -315,9 +315,17 @@ class Supervisor:
                 # The cell's voters may follow a backup, if they do not reach the first candidate.
                 router.send_to_reporters(request, excluded_peer=recipient)
 
+    def _count_reachable_peers(self) -> int:
+        """A leader with partial links must not deny a quorum that another one of its cell sees."""
+        peers = self.reachable
+        for report in () if self.is_quorum_reachable else self._router.list_top_reports():
+            voters = Subset.from_cells(self._epoch.layout, report.cells).build_set()
+            peers |= (voters & self._epoch.registry.acceptors) - report.unreachable
+        return len(peers)
+
     def _describe_progress(self) -> Progress:
-        reachable_count = len(self.reachable)
-        if not self.is_quorum_reachable:
+        reachable_count = self._count_reachable_peers()
+        if reachable_count < self._quorum:
             reason = describe_missing_quorum(reachable_count, self._epoch.registry, self._settings)
         elif self._quorum_reason:
             reason = self._quorum_reason

@@ -36,6 +36,7 @@ class Router:
             self.top_level += 1
         # By level and peer: the cells that it has reported on, and an expiry.
         self._reporters: dict[tuple[int, int], tuple[PeerSet, float]] = {}
+        self._top_reports: dict[int, tuple[CellReport, float]] = {}  # by sender, with the time
 
     def get_group(self, level: int, cell_index: int) -> PeerSet:
         size = self._radix**level
@@ -88,7 +89,18 @@ class Router:
         if not report.is_answer:
             cells = report.cells | self._reporters.get(key, (NO_PEERS,))[0]
             self._reporters[key] = (cells, self._clock.now + self._timing.max_request_gap_seconds)
+        if report.level == self.top_level:
+            self._top_reports[sender] = (report, self._clock.now)
         return report
+
+    def list_top_reports(self) -> list[CellReport]:
+        """Return the last report of each peer that still reports to this one as the proposer."""
+        start_time = self._clock.now - self._timing.max_request_gap_seconds
+        return [
+            report
+            for sender, (report, time) in self._top_reports.items()
+            if time > start_time and sender not in self._detector.suspected
+        ]
 
     def send_to_reporters(
         self, message: CloseRequest | RouteRefused, excluded_peer: int | None = None

@@ -1,0 +1,124 @@
+"""Cells whose holders answer the proposer's polls, but do not all reach each other."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.dispersal import CellView
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    list_abort_reasons,
+    run_round,
+    start_network,
+    submit_votes,
+)
+from tests.simulation.test_carry_over import cut_links, start_fleet
+
+
+def start_two_cells(**settings):
+    """Return a simulation, its proposer, and the leader candidates of its cell and the other."""
+    simulation = start_network(10, FIXED_RATES, holders_per_cell=5, **settings)
+    epoch, proposer = simulation.chain.epoch, get_status(simulation, 0).proposer
+    cells = sorted(epoch.layout.cells, key=lambda cell: proposer not in cell.voters)
+    return simulation, proposer, *(list(cell.iterate_leaders(epoch.height)) for cell in cells)
+
+
+def test_voters_that_miss_the_majority_of_their_cell_complete_the_quorum():
+    simulation, _, first_cell, second_cell = start_two_cells()
+    cut_links(simulation, second_cell[:3], second_cell[3:])
+    voters = {*first_cell, *second_cell[3:]}
+    submit_votes(simulation, voters)
+
+    assert simulation.wait_for_round(1, 160).counted.keys() == voters
+    assert len(list_abort_reasons(simulation)) == 1
+
+
+def test_blocked_voters_cause_no_abort_while_they_would_not_complete_the_quorum():
+    simulation, _, first_cell, second_cell = start_two_cells()
+    cut_links(simulation, second_cell[:3], second_cell[3:])
+    submit_votes(simulation, [*first_cell[:3], *second_cell[3:]])
+    simulation.scheduler.advance_time(160)
+
+    assert list_abort_reasons(simulation) == []
+
+
+def test_proposer_that_misses_its_cell_causes_at_most_one_abort():
+    simulation, proposer, first_cell, _ = start_two_cells(straggler_timeout_seconds=60)
+    cut_links(simulation, [proposer], first_cell)
+    abstainer = max(set(range(10)) - {proposer})
+    submit_votes(simulation, set(range(10)) - {abstainer})
+
+    simulation.wait_for_round(1, 200)
+    assert len(list_abort_reasons(simulation)) <= 1
+    assert proposer not in simulation.chain.decisions[1].reachable
+
+
+def test_leader_with_partial_links_does_not_make_the_proposer_deny_the_quorum():
+    simulation = start_network(10, FIXED_RATES)
+    status, counts = get_status(simulation, 0), []
+    others = set(range(10)) - {status.cell_leader, status.proposer}
+    cut_links(simulation, [status.cell_leader], others)
+    submit_votes(simulation, [status.cell_leader, min(others)])
+    simulation.scheduler.advance_time(40)
+
+    def record_counts(_, __, messages):
+        views = (message for message in messages if type(message) is CellView and message.status)
+        counts.extend(view.status.progress.reachable_count for view in views)
+
+    simulation.hooks.on_send.append(record_counts)
+    simulation.scheduler.advance_time(90)
+    assert min(counts) >= 9
+
+
+@pytest.mark.xfail(strict=True, reason="hang-41: the heartbeats of two roots are not added up")
+def test_idle_peers_that_miss_the_first_proposer_report_a_quorum():
+    simulation = start_network(6, FIXED_RATES)
+    proposer = get_status(simulation, 0).proposer
+    others = sorted(set(range(6)) - {proposer})
+    cut_links(simulation, [proposer], others[:3])
+    simulation.scheduler.advance_time(120)
+
+    assert {get_status(simulation, peer).cause for peer in others} == {"waiting_for_votes"}
+
+
+@pytest.mark.xfail(strict=True, reason="hang-42: outbound-only peers forward no report")
+def test_servers_that_miss_the_only_holder_complete_the_quorum():
+    simulation, (holder, *servers), _ = start_fleet(3, 0, outbound_only_count=7)
+    cut = cut_links(simulation, servers, [holder, *range(3, 10)])
+    run_round(simulation, [holder, *range(3, 10)])
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_catch_up(servers, TIMEOUT_SECONDS)
+    cut_links(simulation, servers, [holder])
+
+    submit_votes(simulation, [*servers, 3, 4, 5, 6])
+    simulation.wait_for_round(2, 300)
+
+
+def test_idle_peers_count_the_children_that_miss_a_running_parent():
+    simulation = start_network(12, FIXED_RATES, relay_fanout=3)
+    layout = simulation.chain.epoch.layout
+    parent, child = layout.ranked[0], layout.ranked[layout.get_child_nodes(0)[0]]
+    cut_links(simulation, [parent], [child])
+    simulation.scheduler.advance_time(120)
+
+    assert get_status(simulation, parent).progress.reachable_count == 12
+
+
+def test_vote_is_carried_from_a_holder_that_the_abort_omits_and_one_new_holder_reaches():
+    simulation, servers, (voter, *_) = start_fleet(12, 3, holders_per_cell=3)
+    old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
+    others = sorted(set(servers) - set(old_holders))
+    admit_votes(simulation, [voter])
+    simulation.stop_peers(range(12, 15))
+    cut = cut_links(simulation, old_holders, others)
+    submit_votes(simulation, others)
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    epoch = simulation.chain.epoch
+    cell = epoch.layout.get_cell(voter)
+    leader = cell.get_first_leader(epoch.height)
+    *_, searcher = (holder for holder in cell.iterate_holders(voter) if holder != leader)
+    cut.destinations -= PeerSet.from_indices([searcher])
+
+    assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
