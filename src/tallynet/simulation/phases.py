@@ -15,6 +15,7 @@ from tallynet.simulation.handover import Handover
 from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.margins import check_round_margin, wait_for_shares
 from tallynet.simulation.offline_voters import OfflineVoters
+from tallynet.simulation.partial_links import PartialLinks
 from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
@@ -24,6 +25,7 @@ from tallynet.simulation.violation import ViolationError
 # Virtual seconds. A round may need an abort, a carry-over (60 s) and a straggler timeout (30 s).
 ROUND_TIMEOUT_SECONDS = 150.0
 FAULT_FREE_ROUND_SECONDS = 30.0
+PARTIAL_LINK_ROUND_SECONDS = 4 * ROUND_TIMEOUT_SECONDS  # each abort may find only one bad cell
 CATCH_UP_TIMEOUT_SECONDS = 90.0
 READ_TIMEOUT_SECONDS = 60.0
 REPAIR_TIMEOUT_SECONDS = 150.0
@@ -72,6 +74,7 @@ class Phases:
             self._run_phase(self._run_liveness_phase, MAX_ABORT_COUNT)
             self._run_phase(self._run_recovery_phase, MAX_ABORT_COUNT)
             self._run_phase(self._run_offline_voter_phase, MAX_ABORT_COUNT)
+            self._run_phase(self._run_partial_link_phase, MAX_ABORT_COUNT)
 
     def _run_phase(self, run_phase: Callable[[], None], max_abort_count: float) -> None:
         with enforce_budgets(self._simulation, max_abort_count):
@@ -98,6 +101,10 @@ class Phases:
     def _run_offline_voter_phase(self) -> None:
         timeout = ROUND_TIMEOUT_SECONDS + self._scenario.sleep.day_seconds  # for the target
         OfflineVoters(self._simulation, self._bounds, timeout).run_round()
+
+    def _run_partial_link_phase(self) -> None:
+        timeout = PARTIAL_LINK_ROUND_SECONDS + self._scenario.sleep.day_seconds
+        PartialLinks(self._simulation, self._bounds, self._traffic, timeout).run_rounds()
 
     def _run_quiet_phase(self) -> None:
         """One peer votes, and half of the intermittent ones sleep, so the round stays open."""

@@ -14,6 +14,7 @@ class Traffic:
     def __init__(self, simulation: Simulation) -> None:
         self._simulation = simulation
         self._random = simulation.random
+        self.abstainers: set[int] = set()  # the peers whose clients do not vote
         self._workload = Workload()
         self._last_round = 0
         self._has_random_requests = False
@@ -23,7 +24,11 @@ class Traffic:
 
     def start_voting(self, last_round: int, workload: Workload) -> None:
         """Vote in the rounds up to `last_round`. Clients that have voted repeat their request."""
-        self._last_round, self._workload, self._open_rounds = last_round, workload, {}
+        self._last_round, self._workload = last_round, workload
+        self.repeat_votes()
+
+    def repeat_votes(self) -> None:
+        self._open_rounds = {}
         for process in self._simulation.list_processes():
             self._follow_peer(process)
 
@@ -45,7 +50,7 @@ class Traffic:
         client = self._simulation.clients[process.index]
         if round_number > 1:
             client.read_round(round_number - 1)
-        if round_number <= self._last_round:
+        if round_number <= self._last_round and process.index not in self.abstainers:
             delay = self._random.random() * self._workload.max_vote_delay_seconds
             if self._random.random() < self._workload.skip_probability:
                 delay += self._random.random() * _LATE_VOTE_SECONDS
