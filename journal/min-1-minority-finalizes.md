@@ -36,6 +36,14 @@ seed with the disks' writes. The harness's check of partitions has no exception 
 A round of a sleeping fleet needs a second wave of visits. An ideal server on the schedule of 1,000 phones falls from 3.8 to 2.3 rounds a day
 (simulated). A phone that visits during the wait gets `round_closed`. Such fleets retain one more tally.
 
+| `sleeping_fleet --peers 40 --seed 1 --set days=4`, one run each | before | after |
+| --- | --- | --- |
+| final rounds; the ideal server's | 13; 14 | 8; 7 |
+| from the quorum of votes to the labels: median; maximum | 4.7 s; 8.9 s | 113 s; 195 s |
+| visits: new vote; repeated vote; no acknowledgement | 210; 70; 0 | 123; 123; 33 |
+
+The eighth round ended 2 s before the schedule did. Real visits last seconds and the ideal ones no time, so the real fleet can be ahead.
+
 ## Options and wrong guesses
 
 | option | why not |
