@@ -78,6 +78,19 @@ def test_learner_without_rows_keeps_its_labels_through_a_round_without_any():
     assert restarted.predict_names(FRAME).tolist() == list("0101")
 
 
+def test_learner_with_rows_keeps_its_labels_through_a_round_without_any():
+    task = Task(np.array([[0.0], [1], [9], [10]]), class_names=range(2))
+    learner, restarted = (SklearnLearner(LogisticRegression(), [[0]], [0], task=task) for _ in "ab")
+    initial_state = learner.get_state()
+    learner.distill_labels(task.probe_pool, np.array([0, 0, 1, 1]))
+    learner.distill_labels(task.probe_pool, np.full(4, -1))
+    restarted.set_state(learner.get_state())
+    for model in (learner, restarted):
+        assert model.predict_names(task.probe_pool).tolist() == list("0011")
+    learner.set_state(initial_state)
+    assert learner.predict_names(task.probe_pool).tolist() == list("0000")
+
+
 def test_example_measures_distances_between_unsigned_features(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     np.save("probes.npy", probes := np.array([[9], [99]], np.uint8))

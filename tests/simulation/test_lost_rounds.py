@@ -1,5 +1,7 @@
 """What no server has is reported as lost, and leaves the guard of the other rounds intact."""
 
+import pytest
+
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.simulation.margins import wait_for_shares
@@ -113,3 +115,16 @@ def test_lost_tally_is_repaired_once_a_backup_brings_it_back():
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
     assert list_lost_rounds(simulation) == ([], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LabelsReply does not report a loss")
+def test_phone_learns_that_labels_are_lost():
+    simulation = start_with_rounds(start_servers_and_phones(1, 4))
+    destroy_first_labels(simulation, range(5))
+    start_peers(simulation, range(5))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    requests = simulation.nodes[1].process.peer.requests
+    for _ in range(40):
+        requests.read_labels(1, requests._clock.now)
+        simulation.scheduler.advance_time(0.5)
+    assert 1 in requests.list_lost_rounds()[0]

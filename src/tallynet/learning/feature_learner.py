@@ -28,6 +28,8 @@ class FeatureLearner(abc.ABC):
     probe.
     """
 
+    _is_incremental = False  # whether `fit_model` continues from the current model
+
     def __init__(
         self,
         features: ArrayLike,
@@ -125,6 +127,8 @@ class FeatureLearner(abc.ABC):
 
     def distill_labels(self, probes: Array, labels: Array) -> None:
         has_label = labels != ABSTAIN
+        if len(labels) > 0 and not has_label.any() and not self._is_incremental:
+            return  # a fit from scratch would discard the latest labels
         probes, labels = self._convert_rows("probes", probes)[has_label], labels[has_label]
         if parts := [part for part in (self._features, probes) if len(part)]:
             self.fit_model(np.concatenate(parts), np.concatenate([self._targets, labels]))

@@ -30,6 +30,11 @@ class TextWatcher:
         self._version: bytes | None = compute_file_version(path)  # None without a text
         load_text(path)
 
+    @property
+    def is_readable(self) -> bool:
+        """Whether the last read of `path` succeeded."""
+        return self._version is not None
+
     def reload_text(self) -> None:
         """An unreadable file counts as empty, because the user may have deleted its old text."""
         try:

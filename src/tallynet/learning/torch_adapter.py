@@ -59,6 +59,8 @@ class TorchLearner(FeatureLearner):
     be the dimension of its embeddings, if it has any.
     """
 
+    _is_incremental = True
+
     def __init__(
         self,
         module: torch.nn.Module,

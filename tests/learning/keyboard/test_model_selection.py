@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tallynet.learning.keyboard.learner import Keyboard
-from tallynet.learning.keyboard.neural import NeuralKeyboard
+from tallynet.learning.keyboard.neural import NeuralKeyboard, create_embedding_bridge
 from tallynet.learning.keyboard.predictor import Predictor
 from tallynet.learning.learner import RoundLabels
 from tests.learning.keyboard.support import (
@@ -100,3 +100,49 @@ def test_labels_for_unknown_words_are_no_gain(tmp_path, task):
     test_path = write_file(tmp_path, "test.txt", generate_independent_words(9, 100, 0.1))
     for baseline, metrics in map(keyboards[0].compare_models, (None, test_path)):
         assert metrics.perplexity > 0.97 * baseline.perplexity
+
+
+def test_unreadable_text_keeps_the_stored_models_and_the_new_labels(tmp_path):
+    task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
+    keyboards = create_keyboards(tmp_path, task, [generate_text(i, 130) for i in range(6)])
+    results = run_rounds(keyboards, 5)
+    keyboard = NeuralKeyboard(task, path := tmp_path / "0.txt")
+    keyboard.learn_rounds(None, results[:2])
+    expected = {name: array for name, array in keyboard.get_state().items() if "model" in name}
+    moved_path = path.rename(tmp_path / "moved.txt")
+    for index in (2, 3):
+        keyboard.learn_rounds(results[index - 1], [results[index]])
+    np.testing.assert_equal({name: keyboard.get_state().get(name) for name in expected}, expected)
+    moved_path.rename(path)
+    keyboard.learn_rounds(results[3], results[4:])
+    assert keyboard.label_round == 5
+    np.testing.assert_array_equal(keyboard.get_state()["words"], keyboards[0].get_state()["words"])
+
+
+def remove_training_inputs(state):
+    """Return `state` as in a checkpoint of format 1."""
+    return {name: array for name, array in state.items() if "training_inputs" not in name}
+
+
+def create_merged_keyboard(directory):
+    """Return a keyboard whose current model has a merge, and is older than its labels."""
+    task = create_task(directory, generate_text(0, 600, 60, grammar_seed=1), probe_count=3000)
+    task.bridge = create_embedding_bridge(task.class_count)
+    texts = [generate_text(i, 130, 60) for i in range(4)]
+    run_rounds(keyboards := create_keyboards(directory, task, texts), 2)
+    keyboard = NeuralKeyboard(task, directory / "0.txt")
+    keyboard.set_state(keyboards[0].get_state())
+    keyboard.set_rows(np.arange(len(keyboard.merged_changes)), keyboard.merged_changes + 0.25)
+    keyboard._models = [keyboard._train_model(1)]
+    return keyboard
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="format 1 lacks the merges and text of older models"
+)
+def test_older_model_of_format_1_is_judged_with_its_merges(tmp_path):
+    keyboard = create_merged_keyboard(tmp_path)
+    expected = keyboard.compare_models()
+    keyboard.set_rows(np.arange(len(keyboard.merged_changes)), -keyboard.merged_changes)
+    keyboard.set_state(remove_training_inputs(keyboard.get_state()))
+    assert keyboard.compare_models() == expected

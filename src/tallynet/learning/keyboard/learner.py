@@ -118,6 +118,8 @@ class Keyboard:
             previous = results[-1]
         last_round = previous.round if previous else 0
         self._watcher.reload_text()
+        if self._models and not self._watcher.is_readable:
+            return  # a comparison needs the text; the next candidate gets these labels from the log
         candidate = self._train_model(last_round)._replace(spelling_round=last_round)
         stored = self._get_current_model()
         options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
