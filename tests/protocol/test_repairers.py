@@ -8,13 +8,14 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.placement.layout import Layout
-from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement
+from tallynet.protocol.placement.placement import PLACEMENT_VERSION, Placement, build_placement
 from tallynet.protocol.placement.repairers import (
     SMALL_RING_SIZE,
     assign_stored_fragments,
     build_repair_view,
 )
-from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.registry import Registry, build_registry
+from tallynet.simulation.scenario import build_genesis, build_member
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 HEIGHT = 7
@@ -110,3 +111,12 @@ def test_round_from_the_outage_of_one_site_survives_losses_at_the_others(
     assert not is_round_lost(range(80, 80 + lost_count))
     losses = (set(random.sample(range(80, 240), lost_count)) for _ in range(1_000))
     assert sum(map(is_round_lost, losses)) <= max_failure_count
+
+
+def test_tolerated_loss_counts_the_leaving_peers():
+    settings, leaving = Settings(), PeerSet.from_indices(range(4))
+    registry = build_registry(build_genesis(settings, map(build_member, range(7))))
+    placement = build_placement(settings, registry, registry.indices - leaving, PLACEMENT_VERSION)
+    layout = Layout(settings, placement, registry.indices, leaving)
+
+    assert build_repair_view(layout, registry.indices).compute_loss_count(1) == 2  # 30% of 7

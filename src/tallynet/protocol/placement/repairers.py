@@ -80,7 +80,7 @@ def build_repair_view(layout: Layout, recently_reachable: PeerSet) -> RepairView
         available,
         present,
         layout.repairers,
-        len(always_on) * TOLERATED_LOSS_PERCENT // 100,
+        len(placement.registry.acceptors) * TOLERATED_LOSS_PERCENT // 100,
         max(1, len(always_on & layout.reachable)),
         cell_count,
         placement.slice_count,
