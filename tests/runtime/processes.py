@@ -155,6 +155,29 @@ def run_round(peers: list[PeerProcess], round_number: int) -> bytes:
     """Let peer i vote `generate_vote(i)`, and return the labels, which all peers agree on."""
     for peer in peers:
         assert peer.put_vote(round_number, generate_vote(peer.config.member.index)).status == 200
+    return read_agreed_labels(peers, round_number)
+
+
+def run_round_with_stragglers(
+    peers: list[PeerProcess], round_number: int, straggler_timeout_seconds: float
+) -> bytes:
+    """Like `run_round`, but a vote may be late if the round has waited for the whole timeout."""
+    replies = {
+        (index := peer.config.member.index): peer.put_vote(round_number, generate_vote(index))
+        for peer in peers
+    }
+    labels = read_agreed_labels(peers, round_number)
+    record = peers[0].get_resource(f"/v1/rounds/{round_number}").parse_json()
+    for index, reply in replies.items():
+        if index in record["participants"]:
+            assert reply.status == 200
+        else:
+            assert reply.parse_json()["error"]["code"] == "round_closed"
+            assert record["proposed_time"] - record["quorum_time"] >= straggler_timeout_seconds
+    return labels
+
+
+def read_agreed_labels(peers: list[PeerProcess], round_number: int) -> bytes:
     (reply,) = {peer.get_resource(f"/v1/rounds/{round_number}/labels{WAIT}") for peer in peers}
     assert reply.status == 200
     return reply.body

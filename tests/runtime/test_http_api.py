@@ -28,6 +28,7 @@ from tests.runtime.processes import (
     format_request,
     generate_vote,
     run_round,
+    run_round_with_stragglers,
     start_peers,
 )
 from tests.runtime.support import create_network
@@ -238,15 +239,15 @@ def test_tally_expires_after_the_retention(prepare_network):
     assert peers[0].get_resource("/v1/rounds/1/labels").status == 200
 
 
-def test_signed_removal_takes_effect(prepare_network):
-    # The quorum is 3 before and after the removal, so no round closes before its third vote.
-    network, peers = prepare_network(4, straggler_timeout_seconds=0.2, quorum_percent=75)
+@pytest.mark.parametrize("percent", [60, 75])  # the quorum falls to 2, or stays 3
+def test_signed_removal_takes_effect(prepare_network, percent):
+    network, peers = prepare_network(4, straggler_timeout_seconds=0.2, quorum_percent=percent)
     start_peers(peers)
     body = msgspec.json.encode({"removals": [network.sign_removal(3)]})
     assert peers[0].send_request("POST", "/v1/membership", body).status == 202
 
     def is_removed_after_next_round():
-        run_round(peers[:3], peers[0].get_status()["last_final_round"] + 1)
+        run_round_with_stragglers(peers[:3], peers[0].get_status()["last_final_round"] + 1, 0.2)
         return peers[0].get_status()["registered_count"] == 3
 
     wait_until(is_removed_after_next_round)

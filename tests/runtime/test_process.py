@@ -25,6 +25,7 @@ from tests.runtime.processes import (
     format_request,
     generate_vote,
     run_round,
+    run_round_with_stragglers,
     start_peers,
 )
 
@@ -145,8 +146,9 @@ def test_running_peer_notices_that_its_directories_are_gone(prepare_network):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
-def test_peer_that_cannot_write_acknowledges_nothing_and_recovers(prepare_network):
-    _, peers = prepare_network(5, straggler_timeout_seconds=1_000.0)
+@pytest.mark.parametrize("timeout_seconds", [0.2, 1_000.0])
+def test_peer_that_cannot_write_acknowledges_nothing_and_recovers(prepare_network, timeout_seconds):
+    _, peers = prepare_network(5, straggler_timeout_seconds=timeout_seconds)
     start_peers(peers)
     peer = peers[peers[0].get_status()["proposer"]]
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
@@ -154,7 +156,8 @@ def test_peer_that_cannot_write_acknowledges_nothing_and_recovers(prepare_networ
     assert peer.put_vote(1, generate_vote(0), "?timeout=0.5").status == 202
     wait_until(lambda: peer.get_status()["storage_error"] and peer.has_logged("storage_unav"))
     assert peer.get_status()["state"] == "catching_up"
-    labels = run_round([other for other in peers if other is not peer], 1)
+    others = [other for other in peers if other is not peer]
+    labels = run_round_with_stragglers(others, 1, timeout_seconds)
     resource.prlimit(peer.process.pid, resource.RLIMIT_FSIZE, limits)
     assert peer.get_resource(f"/v1/rounds/1/labels{WAIT}").body == labels
     assert {"state": "ready", "storage_error": None}.items() <= peer.get_status().items()

@@ -107,8 +107,7 @@ def test_conflict_causes_no_endless_exchange():
 
     simulation.scheduler.advance_time(60)
 
-    # Timers allow each of the other four about one a second; an exchange of `Pong`s makes 15.
-    assert 0 < counts.total() < 4 * 60 * 2
+    assert 0 < counts.total() < 200  # of the other four peers, with their gossip
 
 
 def test_diverged_peer_refuses_a_page_that_its_previous_process_requested():

@@ -225,3 +225,13 @@ def test_device_finds_the_network_through_a_contact_after_every_genesis_peer_is_
     simulation.add_node(build_member(4, accepts_inbound=False))
     start_peers(simulation, [4])
     assert sorted(run_round(simulation, range(1, 5)).counted) == [1, 2, 3, 4]
+
+
+def test_join_takes_effect_within_fifty_rounds_without_a_pause():
+    """Real processes on loopback can finish that many during the ping interval of a join."""
+    simulation = start_network(3)
+    simulation.add_node(build_member(3))
+    simulation.start_peers([3])
+    while 3 not in simulation.registered:
+        assert simulation.last_final_round < 50
+        run_round(simulation, range(3))

@@ -8,8 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from tallynet.cli.simulate import run_simulations
-from tallynet.simulation.runner import run_seed
-from tallynet.simulation.scenario import generate_scenario
+from tallynet.simulation.runner import run_scenario, run_seed
+from tallynet.simulation.scenario import _generate_always_on_scenario, generate_scenario
 from tests.simulation.patches import apply_patches
 from tests.simulation.seeded_bugs import SEEDED_BUGS
 
@@ -24,15 +24,67 @@ def is_affordable(seed):
 
 
 SEEDS = list(filter(is_affordable, range(300)))
+FIRST_SEEDS = range(200)
+# Append each seed that fails. A change to the protocol or to the generator changes a seed's run, so
+# each bug also has a directed test in this directory.
+FAILED_SEEDS = [
+    266,
+    290,
+    382,
+    461,
+    699,
+    715,
+    856,
+    908,
+    983,
+    1001,
+    1128,
+    1136,
+    1168,
+    1322,
+    1462,
+    1750,
+    2776,
+    3536,
+    8247,
+    11187,
+    12003,
+    12562,
+    12759,
+    12938,
+    13284,
+    13961,
+    14553,
+    16510,
+    16835,
+    17442,
+    19441,
+    21584,
+    72794,
+    1010810,
+    1032852,
+    1040038,
+    3201874,
+    7100050,
+]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", sorted({*SEEDS, *FIRST_SEEDS, *FAILED_SEEDS}))
 def test_seed_violates_nothing(seed):
     failure = run_seed(seed).failure
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
 
 
-@pytest.mark.parametrize("seed", [9, 10])
+@pytest.mark.parametrize(
+    "seed", [seed for seed in range(100) if generate_scenario(seed).sleep.day_seconds]
+)
+def test_seed_meets_the_round_timeouts_if_no_peer_sleeps(seed):
+    """Sleep adds four days to each round timeout of a seed."""
+    failure = run_scenario(_generate_always_on_scenario(seed)).failure
+    assert failure is None, failure.detail
+
+
+@pytest.mark.parametrize("seed", [3, 9, 10])
 def test_trace_is_equal_in_every_process(seed):
     lines = []
     run_seed(seed + 1)  # fills the caches that runs of one process share
