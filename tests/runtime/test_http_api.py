@@ -63,7 +63,8 @@ def compute_expected_tally():
 def test_openapi_document_lists_exactly_the_routes(peer):
     routes = list_routes(mock.Mock())
     assert sorted((route.method, route.path) for route in routes) == sorted(OPERATIONS)
-    assert peer.get_resource("/v1/openapi.json").parse_json() == OPENAPI_DOCUMENT
+    expected = msgspec.json.decode(msgspec.json.encode(OPENAPI_DOCUMENT))  # JSON has no tuples
+    assert peer.get_resource("/v1/openapi.json").parse_json() == expected
 
 
 def test_generated_client_votes_and_reads_the_results(peer, tmp_path, monkeypatch):
