@@ -2,10 +2,13 @@
 
 import pytest
 
+from tallynet.protocol.genesis import Removal
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.frames import encode_messages
+from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.services.dispersal import disperser
+from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.tallying import tally_pages
 from tallynet.simulation.runner import run_seed
 from tallynet.simulation.scenario import build_member, generate_scenario
@@ -88,3 +91,16 @@ def test_seed_passes_with_a_few_pages_for_each_tally(monkeypatch, seed):
     probe_count = generate_scenario(seed).genesis.settings.probe_count
     monkeypatch.setattr(tally_pages, "MAX_PAGE_ENTRY_COUNT", probe_count // 4)
     assert run_seed(seed).failure is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-41: pending removals have no bound"
+)
+def test_pending_removals_of_ten_full_requests_fit_in_a_frame():
+    """The sizes are not scaled, so the test omits the signing of the 500,000 removals."""
+    peer = start_network(3).nodes[0].process.peer
+    batches = RemovalBatches(peer._clock, peer._history)
+    for start in range(100_000, 600_000, 50_000):
+        batches.add_batch([Removal(i, bytes(64), bytes(32)) for i in range(start, start + 50_000)])
+    byte_count = len(encode_messages([ChangeRequest(1, [], batches.list_removals())]))
+    assert byte_count <= 48 * 2**20
