@@ -1,6 +1,7 @@
 """`membership revoke` and `submit` on running peers: what they report, and what they protect."""
 
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
@@ -162,3 +163,88 @@ def test_clean_stop_flushes_the_last_decision(create_stopped_cluster, monkeypatc
     with contextlib.closing(sqlite3.connect(directory / "state/peer.sqlite")) as database:
         query = "SELECT MAX(number) FROM entries WHERE kind = ?"
         assert database.execute(query, [Table.DECISION.value]).fetchone() == (height,)
+
+
+def test_recovery_refuses_an_intermittent_peer_as_lost(sleeping_fleet):
+    directory = sleeping_fleet.get_peer_directory(sleeping_fleet.peers[0])
+    arguments = (sleeping_fleet.directory, directory, "--after-round=0", "--lost=1")
+
+    assert "intermittent" in run_command("cluster", "recover", *arguments, exit_code=1)
+
+
+@pytest.mark.parametrize("is_leaving", [False, True])
+def test_timeout_is_neither_a_success_nor_a_refusal(create_running_cluster, is_leaving):
+    cluster = create_running_cluster(3)
+    directory = cluster.get_peer_directory(cluster.peers[0])
+    if is_leaving:
+        assert "a decision has recorded" in submit_removals(cluster, directory, 1, 2)
+    stop_cluster(cluster.select_peers([1, 2]))
+    run_operator_command("revoke", cluster, 1, 2, "--confirm-loss")
+
+    arguments = (directory, cluster.directory / "revoke", "--timeout=1")
+    output = run_command("membership", "submit", *arguments, exit_code=1)
+
+    assert "can still take effect" in output and "has not accepted" not in output
+
+
+def test_stopped_server_does_not_suppress_the_warning_of_stranded_devices(tmp_path, free_ports):
+    roster = [
+        RosterEntry(LOOPBACK_HOST, free_ports[i], free_ports[-1 - i], intermittent=i == 2)
+        for i in range(3)
+    ]
+    settings = Settings(probe_count=PROBE_COUNT, class_count=CLASS_COUNT)
+    cluster = create_cluster(tmp_path / "network", roster, settings)
+    try:
+        run_command("cluster", "start", cluster.directory, "--peer=0", "--peer=1")
+        with run_new_server(cluster, tmp_path / "server", free_ports[4]) as client:
+            stop_cluster(cluster.select_peers([1]))
+            wait_until(lambda: client.get_attendance(HANG_TIMEOUT_SECONDS).cohorts[""].unreachable)
+            output = submit_removals(cluster, tmp_path / "server", 0, exit_code=1)
+    finally:
+        stop_cluster(cluster)
+
+    assert "peer 2 may know only" in output
+
+
+def replace_first_server(cluster, new_directory):
+    submit_removals(cluster, new_directory, 0)
+    client = Client.from_peer_directory(new_directory)
+    wait_until(lambda: client.get_status().pending_removals is None)
+    stop_cluster(cluster.select_peers([0]))
+
+
+def test_wiped_phone_finds_the_server_that_has_replaced_the_first(
+    sleeping_fleet, tmp_path, free_ports
+):
+    directory = sleeping_fleet.get_peer_directory(sleeping_fleet.peers[1])
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]):
+        with EmbeddedPeer(directory) as phone:
+            phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        replace_first_server(sleeping_fleet, tmp_path / "server")
+        shutil.rmtree(directory / "state")
+
+        with EmbeddedPeer(directory) as phone:
+            assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == 4
+
+
+@pytest.mark.parametrize(
+    "has_peer",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="an offline signer lacks later servers"),
+        ),
+    ],
+)
+def test_enrollment_directory_lists_a_later_server(sleeping_fleet, tmp_path, free_ports, has_peer):
+    enroller, output_path = tmp_path / "enroller", tmp_path / "output.json"
+    run_command(
+        "keys", "add", sleeping_fleet.directory, enroller, "--capacity=2", "--output", output_path
+    )
+    request = create_request(tmp_path / "phone", free_ports[2], "--outbound-only")
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]):
+        options = ["--peer", tmp_path / "server"] * has_peer
+        run_command("membership", "sign", enroller, request, "--output", output_path, *options)
+
+    assert [m.index for m in read_document(output_path, Certificates).contacts] == [6]

@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 
-from tallynet.client import ClientError
+from tallynet.client import Client, ClientError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.protocol.interface import Key, Table
@@ -274,3 +274,32 @@ def test_recovery_follows_a_rotation_that_the_chain_lacks(create_network, tmp_pa
     status = network.clients[0].get_status()
     assert status.registered_count == 1 and status.key_sequence > 0
     network.run_round([0], 2, 2)
+
+
+def test_recovery_removes_the_lost_peers_together_with_a_rotation(create_network, tmp_path):
+    network = create_network(3)
+    run_command("keys", "rotate", network.directory, "--output", tmp_path / "orders.json")
+    network.stop_peers([1, 2])
+    shutil.rmtree(network.get_path(1) / "state")
+    network.start_peers([1], is_ready=False)
+    wait_until(lambda: network.clients[1].get_status().last_final_round == 1)
+
+    network.recover(0, "--after-round=1", "--lost=2")
+
+    assert network.clients[0].get_status().registered_count == 2
+    network.run_round(range(2), 2, 2)
+
+
+def test_recovery_fails_if_the_quorum_returns_without_the_removals(create_network, monkeypatch):
+    network, submit_recovery = create_network(3), Client.submit_recovery
+    network.stop_peers([2])
+
+    def submit_after_round(*arguments):
+        monkeypatch.setattr(Client, "submit_recovery", submit_recovery)
+        network.run_round(range(2), 2, 2)
+        return submit_recovery(*arguments)
+
+    monkeypatch.setattr(Client, "submit_recovery", submit_after_round)
+    output = network.recover(0, "--after-round=1", "--lost=2", exit_code=1)
+
+    assert "has not removed peer 2" in output

@@ -357,3 +357,24 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     wait_for_removal(simulation, range(5, 15))
 
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
+
+
+def test_refused_batch_does_not_remove_a_device_that_has_not_joined():
+    simulation = start_network(3, FIXED_RATES)
+    submit_removals(simulation, 0, [0, 1, 2, 9])
+    wait_for_state(simulation, 0, "refused")
+    run_round(simulation, range(3))
+
+    assert not simulation.nodes[0].process.peer.registry.removed
+
+
+@pytest.mark.xfail(strict=True, reason="a recorded confirmation also applies to a later silence")
+def test_server_that_has_answered_after_the_confirmation_of_its_loss_hands_over():
+    simulation = grow_single_server(LabelsReply)
+    submit_removals(simulation, NEW_SERVERS[0], [OLD_SERVER], is_loss_confirmed=True)
+    wait_for_state(simulation, NEW_SERVERS[0], "accepted")
+    simulation.stop_peers([OLD_SERVER])
+    for _ in range(2):
+        run_round(simulation, NEW_SERVERS)
+
+    assert OLD_SERVER in simulation.registered

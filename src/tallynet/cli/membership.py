@@ -18,7 +18,7 @@ from tallynet.cli.signing import check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
-from tallynet.cluster.removals import list_stranded_peers, submit_batch
+from tallynet.cluster.removals import find_unavailable_peers, list_stranded_peers, submit_batch
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Removal
@@ -136,9 +136,11 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     client = Client.from_peer_directory(peer_directory)
     listing, indices = client.get_members(), {removal.index for removal in removals}
     first_peer_count = len(read_genesis(peer_directory).members)
-    if stranded := list_stranded_peers(listing.members, indices, first_peer_count):
+    unavailable = find_unavailable_peers(client, listing)
+    if stranded := list_stranded_peers(listing.members, indices, first_peer_count, unavailable):
         click.echo(
-            f"Warning: {format_peers(stranded)} may know only the servers that this batch removes. "
+            f"Warning: {format_peers(stranded)} may know only the servers that this batch removes, "
+            "and others that are unreachable or leaving. "
             "A removed server tells a device its successors, so keep one running until each has "
             "voted again. Otherwise the device needs `tallynet membership install` with new "
             "certificates.",

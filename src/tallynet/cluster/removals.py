@@ -1,10 +1,12 @@
 """Follows a submitted batch of removals through the decisions of the network."""
 
+import contextlib
+import math
 import time
 from collections.abc import Collection
 from typing import NamedTuple
 
-from tallynet.client import Client
+from tallynet.client import ApiError, Client
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
@@ -51,20 +53,32 @@ def submit_batch(
             progress.registered.discard(status.peer)
         pending, is_expired = status.pending_removals, time.monotonic() >= deadline
         state = None if pending is None or progress.unrecorded else pending.state
-        if (
-            not progress.registered
-            or (state == "accepted" and progress.is_reachable)
-            or (state in ("accepted", "submitted") and is_expired)
+        if not progress.registered or (
+            state == "accepted" and (progress.is_reachable or is_expired)
         ):
             return progress.registered
         _check_pending_batch(status, progress, is_expired)
         time.sleep(POLL_SECONDS)
 
 
+def find_unavailable_peers(client: Client, listing: MemberList) -> set[int]:
+    """Return those that are leaving, or unreachable for the last decision or for the proposer."""
+    encoded = client.get_decision(listing.height - 1, include_unconfirmed=True)
+    reachable = Decision.decode_record(encoded).reachable
+    peers = {member.index for member in listing.members}.difference(reachable)
+    with contextlib.suppress(ApiError):  # `submit_batch` reports a missing proposer
+        for cohort in client.get_attendance().cohorts.values():
+            peers.update(cohort.unreachable)
+    return peers.union(listing.leaving)
+
+
 def list_stranded_peers(
-    members: list[MemberEntry], indices: Collection[int], first_peer_count: int
+    members: list[MemberEntry],
+    indices: Collection[int],
+    first_peer_count: int,
+    unavailable_peers: Collection[int] = (),
 ) -> list[int]:
-    """Return the sleeping devices that may know no server besides the peers `indices`.
+    """Return the devices that may know no server outside `indices` and `unavailable_peers`.
 
     A device knows the first peers, the servers that were signed before it, and those that joined
     in a round before one in which it has voted.
@@ -73,8 +87,9 @@ def list_stranded_peers(
     remaining = [server for server in servers if server.index not in indices]
     if len(remaining) in (0, len(servers)):
         return []
-    lowest_index = min(server.index for server in remaining)
-    first_round = min(server.first_round for server in remaining)
+    available = [server for server in remaining if server.index not in unavailable_peers]
+    lowest_index = min((server.index for server in available), default=math.inf)
+    first_round = min((server.first_round for server in available), default=math.inf)
     return [
         member.index
         for member in members
@@ -103,8 +118,14 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
         )
     if pending.state == "blocked":
         raise OperatorError(f"{subject} is recorded, but cannot take effect: {pending.reason}")
-    if pending.state == "refused" or is_expired:
+    if pending.state == "refused":
         raise OperatorError(
             f"the network has not accepted {subject}: {pending.reason}. The peer repeats the batch "
             "for 10 minutes; see pending_removals in its status"
+        )
+    if is_expired:
+        raise OperatorError(
+            f"{subject} has no result within the timeout: {pending.reason}. The batch can still "
+            "take effect, and another batch does not withdraw it; see pending_removals in the "
+            f"status of peer {status.peer}"
         )

@@ -101,6 +101,11 @@ def read_genesis(directory: Path) -> Genesis:
     return parse_file(directory / GENESIS_NAME, Genesis.decode_record)
 
 
+def read_contacts(directory: Path) -> tuple[Member, ...]:
+    path = directory / CONTACTS_NAME
+    return read_document(path, tuple[Member, ...]) if path.exists() else ()
+
+
 def load_peer_config(path: Path) -> PeerConfig:
     """Read only the configuration of the peer directory `path`."""
     config_path = path / CONFIG_NAME
@@ -128,9 +133,7 @@ def load_peer_directory(path: Path) -> PeerDirectory:
             f"the member in {path / CONFIG_NAME} (peer {member.index}) is neither an entry of "
             f"{GENESIS_NAME} nor signed by the operator of that network"
         )
-    contacts: tuple[Member, ...] = ()
-    if (path / CONTACTS_NAME).exists():
-        contacts = read_document(path / CONTACTS_NAME, tuple[Member, ...])
+    contacts = read_contacts(path)
     other_contacts = tuple(contact for contact in contacts if contact.index != member.index)
     return PeerDirectory(path, config, private_key, genesis, genesis_digest, other_contacts)
 

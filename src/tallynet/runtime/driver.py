@@ -22,6 +22,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.guarded_requests import GuardedRequests
@@ -87,6 +88,7 @@ class Driver(PeerDriver):
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
         self._storage = storage
+        self._contact_writer = ContactWriter(directory)
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -107,6 +109,7 @@ class Driver(PeerDriver):
             return
         self.stopped.set_result(error)
         self.transport.close()
+        self._contact_writer.close()
         if self._timer is not None:
             self._timer.cancel()
 
@@ -176,6 +179,7 @@ class Driver(PeerDriver):
 
     def _watch_files(self) -> None:
         if not self.stopped.done() and self._check_files():
+            self._contact_writer.save_servers(self.peer.registry)
             self._loop.call_later(FILE_CHECK_INTERVAL_SECONDS, self._watch_files)
 
     def _deliver_frame(self, sender: int, frame: bytes) -> None:
@@ -250,6 +254,8 @@ class Driver(PeerDriver):
             old, self._registry = self._registry, registry
             if old is None or (old.indices, old.removed) != (registry.indices, registry.removed):
                 transport.disconnect_revoked_peers()
+                if not self.stopped.done():
+                    self._contact_writer.save_servers(registry)
             if transport.authenticator.is_revoked(member.index, member.public_key):
                 exclusion = "removed" if member.index in registry.removed else "duplicate_index"
         if exclusion is None or self._exclusion is not None:

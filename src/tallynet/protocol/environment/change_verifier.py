@@ -36,11 +36,13 @@ def list_claims(keyring: Keyring, sources: Iterable[Decision | ChangeRequest]) -
     claims: list[Claim] = []
     for source in sources:
         claims += ((keyring, member) for member in source.joins)
-        claims += ((keyring, removal) for removal in source.removals)
         signer = keyring
         for order in source.key_orders:
             claims.append((signer, order))
             signer = signer.apply_orders([order])
+        # A restored chain can predate the rotation to the key that signs a recovery's removals.
+        is_recovery = isinstance(source, Decision) and source.is_recovery
+        claims += ((signer if is_recovery else keyring, removal) for removal in source.removals)
         if isinstance(source, Decision):
             claims += ((keyring, removal) for removal in source.accepted_removals)
             keyring = keyring.apply_decision(source)

@@ -61,7 +61,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     leaving: PeerSet = NO_PEERS
     # Of the process behind each of `joins`. It is fresh above this height; see `Freshness`.
     join_nonces: tuple[Natural, ...] = ()
-    key_orders: KeyOrders = ()  # they apply to the joins and removals of later decisions
+    key_orders: KeyOrders = ()  # they apply to later decisions, and to a recovery's removals
     placement_version: Natural = 0  # of the placement that this decision starts, if it does
     # A later decision applies them, whatever becomes of the peer that has submitted them.
     accepted_removals: tuple[Removal, ...] = ()

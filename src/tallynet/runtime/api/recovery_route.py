@@ -69,6 +69,11 @@ class RecoveryRoute:
             return f"peer {status.peer} is named as lost, but is the one that recovers"
         for index in filter(registry.is_unused_index, order.lost_peers):
             return f"peer {index} is named as lost, but is not registered at this height"
+        for index in PeerSet.from_indices(order.lost_peers) & registry.indices - registry.acceptors:
+            return (
+                f"peer {index} is named as lost, but is intermittent, so no poll shows whether it "
+                "runs; recover without it, then remove it with `tallynet membership revoke`"
+            )
         if not self._peer.is_proposer_candidate:
             return f"peer {status.peer} cannot propose; use a server such as peer {status.proposer}"
         return ""

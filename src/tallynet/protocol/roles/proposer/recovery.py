@@ -89,7 +89,7 @@ class Recovery:
             *self._epoch.position,
             Bootstrap() if is_bootstrap else Abort(RECOVERY_REASON),
             reachable,
-            removals=() if self._plan.key_orders else self._plan.removals,
+            removals=self._plan.removals,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             key_orders=self._plan.key_orders,
             incarnations=incarnations,
