@@ -27,10 +27,15 @@ Single runs on real processes at 128 kbit/s; seconds, and KB sent by each peer:
 The first version sampled each second, which was too late for the 1 s timeout of a backup leader. It also let dials time out in the queue,
 let heartbeat reports expire, and ignored that a delegate sends its votes in turn.
 
+A second cause showed when 18 running phones uploaded to 5 servers at 128 kbit/s after an abort: still no final round in 900 s. A delegate
+wrote messages of 844 KB, since its pacing counted only 14.6 KB of each, and its receipts waited behind them for minutes. A peer that is
+registered below 512 kbit/s now sends large fragments singly, and paces every byte. That run then took 398 s.
+
 **Not built.** A send window over all connections would keep the queues short, but dead peers would hold its space.
 
 **Cost.** A peer that fails silently during or after a slow transfer is suspected up to 30 s later. The transport wakes twice a second
 while a large frame is in transit. With a queue of 0.2 s, about one connection a round still times out.
 
-**Test.** `tests/simulation/test_thin_links.py`, `tests/runtime/test_transfer_monitor.py`. One case is expected to fail: a simulated uplink
-has one unbounded queue, so a delegate's pong waits 40 s behind data for *other* peers. The same network passes on real processes (last row).
+**Test.** `tests/simulation/test_thin_links.py`, `tests/runtime/test_transfer_monitor.py`. Two cases are expected to fail: a simulated uplink
+has one unbounded queue, so a delegate's pong waits 40 s behind data for *other* peers. The first network passes on real processes (last row).
+In the second, fast voters measure no delay, suspect their thin delegates, and upload again; the round still finishes.

@@ -5,12 +5,12 @@ from collections import Counter
 import pytest
 
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tests.simulation.support import get_status, start_peers, submit_votes
+from tests.simulation.support import count_sent_messages, get_status, start_peers, submit_votes
 
 PEER_COUNT = 8
 VOTE_BYTES = 94_000
@@ -77,3 +77,28 @@ def test_round_on_thin_uplinks_replaces_a_leader_that_pauses_during_its_transfer
     simulation.scheduler.call_later(5, simulation.nodes[leader].process.pause)
 
     assert simulation.wait_for_round(1, 600).counted.keys() >= set(range(PEER_COUNT)) - {leader}
+
+
+def submit_votes_to_thin_delegates():
+    members = [build_member(i, 128, is_intermittent=i >= 5) for i in range(25)]
+    links = tuple(LinkClass(1, 128 if i < 5 else 100_000, 100_000, 1) for i in range(25))
+    genesis = build_genesis(Settings(straggler_timeout_seconds=300), members)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links))
+    start_peers(simulation, range(25))
+    counts = count_sent_messages(simulation)
+    submit_votes(simulation, range(25))
+    return simulation, counts
+
+
+def test_round_finishes_although_thin_delegates_have_minutes_of_fragments():
+    simulation, _ = submit_votes_to_thin_delegates()
+
+    assert len(simulation.wait_for_round(1, 900).counted) == 25
+
+
+@SHARED_QUEUE_MARK
+def test_fast_voter_keeps_its_thin_delegate():
+    simulation, counts = submit_votes_to_thin_delegates()
+    simulation.scheduler.advance_time(30)
+
+    assert counts[Upload] <= 25

@@ -88,11 +88,11 @@ def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
     ]
 
 
-def _take_message(queue: _Queue) -> tuple[int, list[tuple[_Dispersal, int]]]:
+def _take_message(queue: _Queue, max_bytes: int) -> tuple[int, list[tuple[_Dispersal, int]]]:
     """Remove the fragments of one message. Any others for its holder move to the queue's end."""
     items = queue.pop(holder := next(iter(queue)))
     sizes = itertools.accumulate(len(dispersal.fragments[index]) for dispersal, index in items)
-    count = 1 + sum(1 for _ in itertools.takewhile(MAX_MESSAGE_BYTES.__gt__, sizes))
+    count = 1 + sum(1 for _ in itertools.takewhile(max_bytes.__gt__, sizes))
     if count < len(items):
         queue[holder] = items[count:]
     return holder, items[:count]
@@ -292,7 +292,10 @@ class Disperser:
 
     def _send_fragments(self) -> None:
         now = self._clock.now
-        kbps = self._epoch.registry.members[self._index].uplink_kbps
+        kbps = (member := self._epoch.registry.members[self._index]).uplink_kbps
+        # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
+        is_thin = has_low_bandwidth(member)
+        max_bytes = INITIAL_WINDOW_BYTES if is_thin else MAX_MESSAGE_BYTES
         # A measurement of `MAX_KBPS` is only a lower bound.
         seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
         burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
@@ -304,7 +307,7 @@ class Disperser:
         while (
             queue := self._queue or self._replica_queue
         ) and self._idle_time < now + burst_seconds:
-            holder, items = _take_message(queue)
+            holder, items = _take_message(queue, max_bytes)
             fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
             message = StoreFragments(self._epoch.height, fragments)
             self._outbox.send_message(holder, message)
@@ -313,7 +316,8 @@ class Disperser:
                 session = self._detector.get_session(holder)
                 self._transmissions.append(_Transmission(expiry, holder, session, message))
             byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
-            self._idle_time += min(byte_count, INITIAL_WINDOW_BYTES) * seconds_per_byte
+            paced_bytes = byte_count if is_thin else min(byte_count, INITIAL_WINDOW_BYTES)
+            self._idle_time += paced_bytes * seconds_per_byte
             for dispersal, _ in items:
                 dispersal.queued_count -= 1
                 dispersal.sent_time = self._idle_time
