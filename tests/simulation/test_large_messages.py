@@ -94,7 +94,7 @@ def test_seed_passes_with_a_few_pages_for_each_tally(monkeypatch, seed):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-41: pending removals have no bound"
+    strict=True, raises=AssertionError, reason="hang-43: pending removals have no bound"
 )
 def test_pending_removals_of_ten_full_requests_fit_in_a_frame():
     """The sizes are not scaled, so the test omits the signing of the 500,000 removals."""
