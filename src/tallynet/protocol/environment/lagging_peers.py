@@ -7,6 +7,8 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.messages.links import Pong
 
+MAX_STEP_COUNT = 16  # with more decisions within one timeout, no lagging peer is stalling them
+
 
 class LaggingPeers:
     """A peer lags if it lacks the last labels, or a decision older than `lag_timeout_seconds`.
@@ -18,7 +20,8 @@ class LaggingPeers:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._minimum_height = self._height = height
-        self._steps: deque[tuple[float, int]] = deque()  # when each later height becomes required
+        # When each later height becomes required.
+        self._steps: deque[tuple[float, int]] = deque(maxlen=MAX_STEP_COUNT)
         self._behind: set[int] = set()
         self._label_expiries: dict[int, float] = {}  # of the peers whose pongs lack the labels
 
