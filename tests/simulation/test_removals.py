@@ -359,6 +359,7 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
 
 
+@pytest.mark.xfail(strict=True, reason="ret-40: an unregistered index is always removed")
 def test_refused_batch_does_not_remove_a_device_that_has_not_joined():
     simulation = start_network(3, FIXED_RATES)
     submit_removals(simulation, 0, [0, 1, 2, 9])

@@ -90,7 +90,6 @@ class RemovalPolicy:
         confirmed = collect_indices(item for item in removals.values() if item.is_loss_confirmed)
         pending, refusals = PeerSet.from_indices(self._accepted), {}
         registered_requests = PeerSet.from_indices(requested) & self._registry.indices
-        batches = tuple(batches)
         for batch in batches:
             if not (peers := (batch & registered_requests) - pending):
                 continue
@@ -104,10 +103,7 @@ class RemovalPolicy:
         applied = self._select_applicable(pending, confirmed, joined, fleet)
         pending -= applied
         # These cost nothing, and would otherwise keep their devices from an answer.
-        unregistered_requests = PeerSet.from_indices(requested) - self._registry.indices
-        for batch in batches:
-            if batch not in refusals:
-                applied |= batch & unregistered_requests
+        applied |= PeerSet.from_indices(requested) - self._registry.indices
         # While no other server is reachable, the leaving ones must hold the new votes.
         has_successor = (self._servers & fleet.reachable) - applied - pending
         return RemovalPlan(
