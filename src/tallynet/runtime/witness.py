@@ -28,7 +28,7 @@ from tallynet.runtime.commit_counter import (
     read_commit_record,
     write_commit_record,
 )
-from tallynet.runtime.database import DATABASE_FORMAT_VERSION, Header, Owner
+from tallynet.runtime.database import Header, Owner
 from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
 
 WITNESS_NAME = "commits"
@@ -39,6 +39,7 @@ HOST_DIRECTORY = Path("/var/tmp")
 # if the record outlives its boot, as in a resumed snapshot of the machine once its clock is set.
 _BOOT_TIME = struct.Struct("<d")
 MAX_BOOT_TIME_CHANGE_SECONDS = 2.0
+_FIRST_WITNESSED_FORMAT_VERSION = 4
 
 
 class _Stamp(NamedTuple):
@@ -95,7 +96,7 @@ class Witness:
     def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
         durable, volatile = _read_record(self._durable), _read_record(self._volatile)
         external = max(map(_read_record, self._external), default=CommitRecord())
-        if header.format_version < DATABASE_FORMAT_VERSION:
+        if header.format_version < _FIRST_WITNESSED_FORMAT_VERSION:
             # An earlier release updates no count. If it has continued from a backup, the
             # commits that the backup lacks no longer matter once their height is decided.
             is_repeated = self.read_commit_count() and decided_height <= self._decided_height
