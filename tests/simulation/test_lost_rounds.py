@@ -117,7 +117,6 @@ def test_lost_tally_is_repaired_once_a_backup_brings_it_back():
     assert list_lost_rounds(simulation) == ([], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LabelsReply does not report a loss")
 def test_phone_learns_that_labels_are_lost():
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     destroy_first_labels(simulation, range(5))
@@ -128,3 +127,63 @@ def test_phone_learns_that_labels_are_lost():
         requests.read_labels(1, requests._clock.now)
         simulation.scheduler.advance_time(0.5)
     assert 1 in requests.list_lost_rounds()[0]
+
+
+def poll_labels(simulation, peer, round_number, seconds):
+    """Read for `seconds`, and return the lost rounds that `peer` lists at any time."""
+    requests, lost_rounds = simulation.nodes[peer].process.peer.requests, set()
+    for _ in range(2 * seconds):
+        requests.read_labels(round_number, requests._clock.now)
+        simulation.scheduler.advance_time(0.5)
+        lost_rounds.update(requests.list_lost_rounds()[0])
+    return lost_rounds
+
+
+def poll_tally(simulation, peer, seconds):
+    """Read round 1 for `seconds`. Return its tally, and whether `peer` has listed it as lost."""
+    process, tally, is_lost = simulation.nodes[peer].process, None, False
+    for _ in range(2 * seconds):
+        tally = process.call_peer(process.peer.requests.read_tally, 1, 0, 1)
+        process.request_flush()
+        simulation.scheduler.advance_time(0.5)
+        is_lost |= 1 in process.peer.requests.list_lost_rounds()[1]
+    return tally, is_lost
+
+
+def test_phone_reports_no_loss_of_labels_while_a_server_is_silent():
+    simulation = start_with_rounds(start_servers_and_phones(5, 1))
+    simulation.stop_peers([4])
+    destroy_first_labels(simulation, [0, 1, 2, 3, 5])
+    start_peers(simulation, [0, 1, 2, 3, 5])
+    assert poll_labels(simulation, 5, 1, 120) == set()
+
+    start_peers(simulation, [4])
+    assert poll_labels(simulation, 5, 1, 30) == set()
+    assert simulation.nodes[5].storage.read_row(Key(Table.LABELS, 1)) is not None
+
+
+def test_phone_learns_that_labels_are_lost_with_their_base():
+    simulation = start_with_rounds(start_servers_and_phones(1, 4))
+    destroy_first_labels(simulation, range(5))
+    start_peers(simulation, range(5))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert 7 in poll_labels(simulation, 1, 7, 10)
+
+
+@pytest.mark.parametrize("reader", [4, 5], ids=["intact_server", "phone"])
+def test_reader_learns_that_a_tally_is_lost(reader):
+    simulation = start_servers_and_phones(5, 2)
+    run_round(simulation, range(7))
+    wipe_without_repair(simulation, range(4))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    assert poll_tally(simulation, reader, 9) == (None, True)
+
+
+def test_reader_reports_no_loss_of_a_tally_while_a_server_is_silent():
+    simulation = start_servers_and_phones(5, 2)
+    run_round(simulation, range(7))
+    wipe_without_repair(simulation, range(4))
+    simulation.stop_peers([4])
+
+    assert poll_tally(simulation, 5, 120) == (None, False)

@@ -109,6 +109,9 @@ class Peer:
             members = history.epoch.registry.members
             return peer in members and members[peer].is_dialable
 
+        def is_tally_lost(height: int) -> bool:
+            return self._repair.is_tally_lost(height)
+
         self._detector = detector = FailureDetector(environment, get_height, is_server)
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
@@ -117,7 +120,7 @@ class Peer:
         self._conflicts = ChainConflicts(environment, detector, random, history)
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
-            environment, detector, disk, random, history, self._labels
+            environment, detector, disk, random, history, self._labels, is_tally_lost
         )
         self._authorizer = Authorizer(
             genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
@@ -146,7 +149,7 @@ class Peer:
             HistoryPage: self._verifier.guard_handler(
                 self._catch_up.handle_page, self._catch_up.list_claims
             ),
-            LabelsRequest: self._labels.handle_request,
+            LabelsRequest: self._repair.handle_labels_request,
             LabelsReply: self._labels.handle_reply,
             CellLogRequest: self._repair.handle_log_request,
             CellLogReply: self._repair.handle_log_reply,

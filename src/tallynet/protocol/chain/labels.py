@@ -47,6 +47,7 @@ class LabelStore:
         self._cached: dict[int, Labels] = {}  # least recently used first
         self._corrupt_rounds: set[int] = set()
         self._fetches = Fetches()
+        self._loss_reporters: dict[int, set[int]] = {}  # by round of `_fetches`
         self._is_truncated = False
         self._served_round: int | None = None  # the last one that this peer's client has read
         self._first_unchecked_round = 1  # the labels of all earlier rounds are here
@@ -62,6 +63,14 @@ class LabelStore:
         """Return who did not answer the search for these labels, if it has failed."""
         fetch = self._fetches.get(round_number)
         return None if fetch is None else fetch.silent_sources
+
+    def list_reported_losses(self) -> list[int]:
+        """Return the rounds whose search has failed, and whose loss a server has proven."""
+        return sorted(
+            number
+            for number, servers in self._loss_reporters.items()
+            if servers and self.get_silent_sources(number) is not None
+        )
 
     def discard_search(self, round_number: int) -> None:
         self._fetches.pop(round_number, None)
@@ -156,7 +165,7 @@ class LabelStore:
         payload = encode_labels(labels, self.get_codec(round_number))
         return min(encoded, EncodedLabels(True, payload), key=lambda item: len(item.payload))
 
-    def handle_request(self, sender: int, request: LabelsRequest) -> None:
+    def handle_request(self, sender: int, request: LabelsRequest, is_lost: bool) -> None:
         page: list[EncodedLabels] = []
         free_bytes = min(request.page_bytes, MAX_PAGE_BYTES)
         for round_number in range(request.round_number, request.round_number + request.round_count):
@@ -171,13 +180,18 @@ class LabelStore:
                 page.append(encoded)
             if free_bytes <= 0:
                 break
-        reply = LabelsReply(self._history.height, request.round_number, page)
+        reply = LabelsReply(self._history.height, request.round_number, page, is_lost and not page)
         self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: LabelsReply) -> None:
         first_round = reply.round_number
         if (fetch := self._fetches.get(first_round)) is None:
             return
+        reporters = self._loss_reporters.setdefault(first_round, set())
+        if reply.is_lost and self._history.epoch.is_server(sender):
+            reporters.add(sender)
+        else:
+            reporters.discard(sender)
         # A delta without its base answers a request of an earlier process with another disk.
         if not reply.page or self._lacks_base(first_round, reply.page[0]):
             fetch.handle_refusal(sender)
@@ -197,6 +211,8 @@ class LabelStore:
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
+        for number in self._loss_reporters.keys() - self._fetches.keys():
+            del self._loss_reporters[number]
 
     def _demand_labels(self, round_number: int, page_bytes: int) -> None:
         self._fetches.demand_value(

@@ -58,6 +58,7 @@ class LabelsReply(Message, tag=6):
     round_number: Natural
     # Of consecutive rounds. It is empty if the sender lacks the first.
     page: Annotated[list[EncodedLabels], Meta(max_length=LABELS_PER_PAGE)]
+    is_lost: bool = False  # every server has answered the sender that it lacks the first
 
 
 class FreshnessRequest(AttemptMessage, tag=10):

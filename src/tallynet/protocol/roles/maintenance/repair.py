@@ -20,6 +20,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.dispersal import FragmentKey
+from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
 from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
@@ -107,10 +108,17 @@ class Repair:
     def lost_rounds(self) -> tuple[list[int], list[int]]:
         """The rounds whose labels, and the retained ones whose tallies, no server can supply."""
         history, label_rounds = self._history, self._label_repair.list_lost_rounds()
-        rounds = {history.get_decision(height).round_number for height in self._lost}
+        if not self._has_share:
+            label_rounds = self._labels.list_reported_losses()
+        heights = {*self._lost, *self._height_states.list_reported_losses()}
+        rounds = {history.get_decision(height).round_number for height in heights}
         rounds.update(number + 1 for number in label_rounds)  # votes are coded against them
         retained = range(history.first_retained_round, history.last_final_round + 1)
         return label_rounds, sorted(number for number in rounds if number in retained)
+
+    def is_tally_lost(self, height: int) -> bool:
+        """Return whether this server has proven the loss of a vote or closed set of `height`."""
+        return height in self._lost
 
     def find_missing_round(self) -> int | None:
         """Return the first round of which this peer may lack its share."""
@@ -149,6 +157,12 @@ class Repair:
             self._blocked = {}
         if self._job is not None and self._job.recovery is not None:
             self._end_job()
+
+    def handle_labels_request(self, sender: int, request: LabelsRequest) -> None:
+        is_lost = self._label_repair.is_lost(request.round_number)
+        if is_lost and not self._history.epoch.is_server(sender):  # as for this peer's client
+            self._labels.fetch_labels(request.round_number)
+        self._labels.handle_request(sender, request, is_lost)
 
     def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
         self._repeat_lost_heights()  # only a new process asks, and its disk may be a backup

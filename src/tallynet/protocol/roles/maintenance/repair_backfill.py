@@ -34,7 +34,10 @@ class Backfill(ABC):
         return sorted(number for number in self._blocked if not self._has_round(number))
 
     def list_lost_rounds(self) -> list[int]:
-        return sorted(number for number in self._lost if not self._has_round(number))
+        return sorted(filter(self.is_lost, self._lost))
+
+    def is_lost(self, number: int) -> bool:
+        return number in self._lost and not self._has_round(number)
 
     def find_missing_round(self) -> int | None:
         """Return the first round that may be neither on the fsynced disk nor lost."""

@@ -1,6 +1,8 @@
 """The per-height state for tallying: always for the current height, on demand for older ones."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
 from tallynet.protocol.chain.history import Epoch, History
@@ -49,6 +51,7 @@ class HeightStates:
         random: Random,
         history: History,
         labels: LabelStore,
+        is_tally_lost: Callable[[int], bool],
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -58,6 +61,7 @@ class HeightStates:
         self._random = random
         self._history = history
         self._labels = labels
+        self._is_tally_lost = is_tally_lost
         self._stores: dict[int, VoteStore] = {}
         self._height_states: dict[int, HeightState] = {}
         self._expiries: dict[int, float] = {}
@@ -83,10 +87,20 @@ class HeightStates:
                 self._environment, self._detector, self._disk, store, codec
             )
             runner = TaskRunner(
-                self._environment, self._detector, self._random, store, reconstruction, codec
+                self._environment,
+                self._detector,
+                self._random,
+                store,
+                reconstruction,
+                codec,
+                partial(self._is_tally_lost, height),
             )
             self._height_states[height] = HeightState(store.epoch, codec, reconstruction, runner)
         return self._height_states[height]
+
+    def list_reported_losses(self) -> list[int]:
+        """Return the heights at which a read of this peer waits for an input that is lost."""
+        return [h for h, state in self._height_states.items() if state.runner.has_lost_read]
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:

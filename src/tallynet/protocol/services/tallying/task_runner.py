@@ -6,11 +6,12 @@ reachable executor of that input, for which the request is a demand in turn. So 
 missing is recomputed. A client's read of an old tally is a demand too.
 
 An executor that cannot reach the sources of an input, although others may, *refuses* the task, and
-its consumer turns to the next executor.
+its consumer turns to the next executor. A proven loss is passed up to the reader instead, while the
+tasks go on.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
@@ -67,6 +68,7 @@ class _Job:
     permission: TallyPermission | None = None
     executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
     refusals: dict[Edge, Refusals] = field(default_factory=dict)
+    loss_expiries: dict[Edge, float] = field(default_factory=dict)  # of the reports of a loss
     subscribers: dict[tuple[int, Edge], _Subscription] = field(default_factory=dict)
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
@@ -82,6 +84,7 @@ class TaskRunner:
         store: VoteStore,
         reconstruction: FragmentReconstruction,
         codec: VectorCodec,
+        is_tally_lost: Callable[[], bool],
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -96,6 +99,7 @@ class TaskRunner:
         self._store = store
         self._reconstruction = reconstruction
         self._codec = codec
+        self._is_tally_lost = is_tally_lost
         self._jobs: dict[Task | range, _Job] = {}
         self._counting_jobs: list[_Job] = []
         self._waiting_jobs: dict[Edge, list[_Job]] = {}
@@ -111,6 +115,10 @@ class TaskRunner:
     @property
     def is_finished(self) -> bool:
         return all(job.output is not None for job in self._jobs.values())
+
+    @property
+    def has_lost_read(self) -> bool:
+        return any(job.task is None and self._has_lost_input(job) for job in self._jobs.values())
 
     def get_output(self, task: Task) -> Output | None:
         job = self._jobs.get(task)
@@ -184,7 +192,12 @@ class TaskRunner:
 
     def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
         for job in self._waiting_jobs.get(refusal.edge, []):
-            job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
+            if refusal.is_lost:
+                job.loss_expiries[refusal.edge] = (
+                    self._clock.now + self._timing.demand_lease_seconds
+                )
+            else:
+                job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
             self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
@@ -262,22 +275,32 @@ class TaskRunner:
         for edge, output in job.inputs.items():
             if output is None:
                 self._request_input(job, edge)
+        if self._is_tally_lost() or self._has_lost_input(job):
+            self._send_refusals(job, is_lost=True)
+
+    def _has_lost_input(self, job: _Job) -> bool:
+        return any(
+            self._clock.now < expiry and edge in job.inputs and job.inputs[edge] is None
+            for edge, expiry in job.loss_expiries.items()
+        )
 
     def _refuse_if_inconclusive(self, job: _Job, silent_sources: PeerSet | None) -> None:
         """The job goes on until its demand expires, and its consumers still get the output."""
         # A suspicion from before the demand may be stale.
         deadline = job.demand_start + self._timing.ping_timeout_seconds
-        if not (
+        if (
             job.is_substitute_allowed
             and self._store.is_search_inconclusive(silent_sources, job.unreachable)
             and self._clock.check_deadline(deadline)
         ):
-            return
+            self._send_refusals(job, is_lost=False)
+
+    def _send_refusals(self, job: _Job, is_lost: bool) -> None:
         for peer, edge in job.subscribers:
-            if job.retries.should_transmit((TaskRefusal, peer, edge), peer):
+            if job.retries.should_transmit((TaskRefusal, peer, edge, is_lost), peer):
                 self._outbox.count_mark(Mark.TASK_REFUSED)
                 heights = (self._store.current_height, self._epoch.height)
-                self._outbox.send_message(peer, TaskRefusal(*heights, edge))
+                self._outbox.send_message(peer, TaskRefusal(*heights, edge, is_lost))
 
     def _handle_exhausted_executors(self, job: _Job, edge: Edge, refusers: PeerSet) -> None:
         """A refusal is not passed on: each task above would try all of its executors in turn."""
