@@ -24,6 +24,18 @@ def test_peer_loads_the_decisions_behind_a_gap_that_it_has_filled():
     assert run_round(simulation, range(5)).decision.round_number == 13
 
 
+def test_peer_fetches_its_last_labels_from_suspected_peers_that_are_behind_it():
+    simulation = start_with_rounds(3, 6)
+    destroy_rows(simulation, 0, Key(Table.DECISION, 2), Key(Table.LABELS, 2))
+    destroy_rows(simulation, 1, Key(Table.DECISION, 4), Key(Table.LABELS, 3))
+    destroy_rows(simulation, 2, Key(Table.LABELS, 4))
+    for peer in (2, 0, 1):
+        simulation.nodes[peer].start_process()
+        simulation.scheduler.advance_time(3)
+    simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS)
+    assert run_round(simulation, range(3)).decision.round_number == 7
+
+
 def test_decision_of_another_chain_is_not_loaded():
     simulation = start_with_rounds(5, 4)
     node, key = simulation.nodes[0], Key(Table.DECISION, 3)

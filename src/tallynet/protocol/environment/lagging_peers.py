@@ -34,9 +34,9 @@ class LaggingPeers:
         self._steps.append((self._clock.now + self._timing.lag_timeout_seconds, height))
 
     def record_message(self, sender: int, message: Message, has_labels: bool) -> None:
-        """`has_labels` describes this peer. Two peers without them may need each other's rounds."""
+        """`has_labels` describes this peer. Without them, it may need the rows of a lagging one."""
         self._advance_minimum_height()
-        if message.height < self._minimum_height:
+        if has_labels and message.height < self._minimum_height:
             self._behind.add(sender)
         else:
             self._behind.discard(sender)
