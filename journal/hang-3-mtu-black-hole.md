@@ -16,7 +16,7 @@ the redundant work. A check has none: it fails only through a suspicion that its
 
 **A failed first version** let every peer check, and padded each ping while a check was unanswered. In seed 7200747, 242 phones
 made three slow servers send 9 MB of pongs instead of 0.8 MB, and the round never ended. Now only servers check each other, with
-backoff. A black hole between a phone and one server is thus not detected; the phone leaves such a delegate after 60 s.
+backoff. For the paths of phones, see [hang-44](hang-44-mtu-black-hole-at-a-delegate.md).
 
 **Cost.** 3 KB for each awaited role every 30 s of a long wait, and 2 or 3 bytes in each ping and pong. A path that carries only
 small packets now counts as cut even if the task's frames would fit.

@@ -2,10 +2,12 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.dispersal import Receipts
+from tallynet.protocol.messages.dispersal import Receipts, Upload
 from tallynet.protocol.messages.history import HistoryPage, LabelsReply
 from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -131,3 +133,42 @@ def test_phones_leave_a_server_that_receives_no_full_sized_packet(server):
         submit_votes(simulation, range(10))
         simulation.wait_for_round(round_number, 200)
         simulation.wait_for_catch_up(others, 60)
+
+
+def start_phone_fleet(**member_options):
+    """Return a simulation of 3 servers and 7 phones, whose votes are too large to be hedged."""
+    members = [build_member(i) if i < 3 else build_member(i, **member_options) for i in range(10)]
+    return start_network(members, FIXED_RATES, **LARGE_TASK | {"probe_count": 50_000})
+
+
+@pytest.mark.parametrize(
+    ("servers", "is_one_way", "member_options"),
+    [
+        ([1], True, {"accepts_inbound": False}),
+        ([1], False, {"is_intermittent": True}),
+        ([1, 2], False, {"accepts_inbound": False}),
+    ],
+)
+def test_phones_leave_a_delegate_that_receives_no_full_sized_packet_from_them(
+    servers, is_one_way, member_options
+):
+    """Peer 1 is the delegate, and peer 2 the leader."""
+    simulation, phones = start_phone_fleet(**member_options), range(3, 10)
+    sides = map(PeerSet.from_indices, (phones, servers))
+    simulation.network.cuts.append(Cut(*sides, is_one_way, path_mtu=PATH_MTU))
+    submit_votes(simulation, phones[1:])
+
+    assert simulation.wait_for_round(1, 55).counted.keys() == set(phones[1:])
+    simulation.wait_for_catch_up(phones, 60)
+
+
+def test_repeated_uploads_do_not_postpone_the_timeout_of_a_delegate():
+    simulation = start_phone_fleet(accepts_inbound=False)
+
+    def discard_uploads(_, destination, messages):
+        if destination == 1:
+            messages[:] = [message for message in messages if type(message) is not Upload]
+
+    simulation.hooks.on_send.insert(0, discard_uploads)
+    submit_votes(simulation, range(4, 10))
+    assert simulation.wait_for_round(1, 110).counted.keys() == set(range(4, 10))

@@ -28,6 +28,7 @@ class Cut:
     is_one_way: bool = False
     # If set, no connection fails, and the frames arrive once the cut is removed, however late.
     is_buffering: bool = False
+    path_mtu: int = 0  # packets of up to this size pass, as in an MTU black hole
     frames: list[tuple[int, int, Frame]] = field(default_factory=list)
 
     def is_blocking(self, source: int, destination: int) -> bool:
@@ -79,9 +80,11 @@ class Network:
 
     # For the transports
 
-    def is_cut(self, source: int, destination: int) -> bool:
+    def is_cut(self, source: int, destination: int, packet_bytes: int) -> bool:
         return any(
-            cut.is_blocking(source, destination) for cut in self.cuts if not cut.is_buffering
+            cut.is_blocking(source, destination)
+            for cut in self.cuts
+            if not cut.is_buffering and packet_bytes > cut.path_mtu
         )
 
     def compute_arrival_time(self, frame: Frame, link_time: float, previous_time: float) -> float:

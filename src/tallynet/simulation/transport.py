@@ -126,15 +126,16 @@ class Transport:
             self._send_reset(socket)
             self._fail_socket(socket)
 
-    def _can_reach(self, remote: "Transport") -> bool:
+    def _can_reach(self, remote: "Transport", packet_bytes: int = HEADER_BYTES) -> bool:
         if self.is_silent or remote.is_silent:
             return False
-        return not (self._network.cuts and self._network.is_cut(self.index, remote.index))
+        network = self._network
+        return not (network.cuts and network.is_cut(self.index, remote.index, packet_bytes))
 
     def _can_deliver(self, remote: "Transport", frame: Frame) -> bool:
         packet_bytes = min(len(frame.data) + HEADER_BYTES, MAX_PACKET_BYTES)
         mtu = self._network.path_mtus.get(remote.index, MAX_PACKET_BYTES)
-        return packet_bytes <= mtu and self._can_reach(remote)
+        return packet_bytes <= mtu and self._can_reach(remote, packet_bytes)
 
     def _can_connect(self, remote: "Transport") -> bool:
         return self._can_reach(remote) and remote._can_reach(self)
@@ -352,14 +353,15 @@ class Transport:
     def _retransmit_frames(self, socket: _Socket, count: int, deadline: float) -> None:
         now = self._scheduler.now
         assert socket.backlog
+        is_path_checked = count > STALLED_TIMEOUT_COUNT and not self._is_dialable
         if not socket.is_open or now >= deadline - 1e-6:
             self._fail_socket(socket)
+        elif is_path_checked and self._can_reach(socket.peer):
+            self._replace_silent_connections()  # a handshake also passes an MTU black hole
         elif not self._can_deliver(socket.peer, socket.backlog[0]):
             packet_bytes = min(len(socket.backlog[0].data) + HEADER_BYTES, MAX_PACKET_BYTES)
             self._send_lost_packet(RETRANSMISSION, packet_bytes)
             self._schedule_retransmission(socket, count, deadline)
-        elif count > STALLED_TIMEOUT_COUNT and not self._is_dialable:
-            self._replace_silent_connections()
         else:
             self._send_backlog(socket)
 

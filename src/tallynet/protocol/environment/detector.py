@@ -159,7 +159,8 @@ class FailureDetector:
                 self._ping_watched_peer(peer, watch)
         if peer in self._flapping:
             self._flapping.remove(peer)
-            self._check_path(peer)
+            loss = self._disconnections.get(peer)
+            self._check_path(peer, loss is not None and not (loss.is_timeout or loss.has_exited))
         return not is_suspected
 
     def probe_peer(self, peer: int, wait_start: float) -> bool:
@@ -340,8 +341,8 @@ class FailureDetector:
         if self._watches:
             self._clock.schedule_tick()
 
-    def _check_path(self, peer: int) -> None:
-        if self._path_checks.start_check(peer):
+    def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:
+        if self._path_checks.start_check(peer, has_connection_failed):
             self._outbox.count_mark(Mark.PATH_CHECKED)
             self.send_ping(peer, PADDING)
 

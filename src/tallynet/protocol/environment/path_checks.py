@@ -4,8 +4,9 @@ Handshakes and pings pass such a path, so each redial would clear a suspicion. A
 ping, whose pong is padded too. It has no timeout, since it can wait behind data on a slow link. On
 such a path it stalls the connection, which causes a suspicion that only its pong can clear.
 
-Only servers check each other, and they repeat a check with backoff: padding for each phone, or in
-each ping, would keep an overloaded server overloaded.
+A path to or from a phone is checked only after its connections have failed repeatedly, and each
+check is repeated with backoff: padding after a phone's timeouts, or in each ping, would keep an
+overloaded server overloaded.
 """
 
 import math
@@ -26,12 +27,12 @@ class PathChecks:
         self.unanswered = NO_PEERS
         self._pings: dict[int, tuple[float, float]] = {}  # by peer: the last time and retry delay
 
-    def start_check(self, peer: int) -> bool:
+    def start_check(self, peer: int, has_connection_failed: bool) -> bool:
         """Return whether to send a padded ping, which is not due soon after another one."""
         time, _ = self._pings.get(peer, (-math.inf, 0))
         if self._clock.now < time + self._timing.path_check_interval_seconds:
             return False
-        if not (self._is_server(self._index) and self._is_server(peer)):
+        if not (has_connection_failed or (self._is_server(self._index) and self._is_server(peer))):
             return False
         self.unanswered |= PeerSet.from_indices([peer])
         self._pings[peer] = (self._clock.now, self._timing.retry_delay_seconds)

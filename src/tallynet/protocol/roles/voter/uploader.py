@@ -58,6 +58,7 @@ class Uploader:
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
         self._arrival_time = math.inf  # of that upload, at the latest
+        self._full_upload_delegate: int | None = None  # of the last upload, unless that was a delta
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
         self._fallback: int | None = None
@@ -106,7 +107,9 @@ class Uploader:
         seconds = estimate_upload_seconds(self._member, byte_count)
         ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
         self._detector.delay_ping(delegate, ping_delay_seconds)
-        self._arrival_time = self._clock.now + ping_delay_seconds
+        if delegate != self._full_upload_delegate:  # a repetition must not postpone the timeout
+            self._arrival_time = self._clock.now + ping_delay_seconds
+        self._full_upload_delegate = delegate if upload.base_id is None else None
         self._upload_count += 1
 
     def list_first_delegates(self) -> list[int]:
