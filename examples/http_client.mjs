@@ -19,7 +19,7 @@ async function sendRequest(method, path, body) {
     const response = await fetch(`${peer.api_url}/v1/${path}`, { method, headers, body });
     if (response.status === 200) return response;
     const { error } = await response.json();
-    if (error && !RETRYABLE_CODES.includes(error.code)) throw new Error(error.message);
+    if (error && !RETRYABLE_CODES.includes(error.code)) throw Object.assign(new Error(), error);
     await sleep(500);
   }
   throw new Error(`${method} ${path} has no result after ${TIMEOUT_SECONDS} s`);
@@ -44,7 +44,10 @@ async function waitUntilReady() {
 }
 
 const round = (await waitUntilReady()).last_final_round + 1;
-await sendRequest("PUT", `rounds/${round}/vote?timeout=30`, vote);
+await sendRequest("PUT", `rounds/${round}/vote?timeout=30`, vote).catch((error) => {
+  if (error.code !== "round_closed") throw error; // the round may only wait for confirmations
+  console.error(`the vote is not counted: ${error.message}`);
+});
 const response = await sendRequest("GET", `rounds/${round}/labels?timeout=30`);
 const bytes = Buffer.from(await response.arrayBuffer());
 const labels = classes.map((_, index) => bytes.readInt32LE(4 * index));

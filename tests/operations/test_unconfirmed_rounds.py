@@ -1,5 +1,9 @@
 """What clients and the operator's commands get from real peers while a round is unconfirmed."""
 
+import shutil
+import subprocess
+import sys
+
 import pytest
 
 from tallynet.client import ApiError, NotFinalError, RoundClosedError, RoundNotOpenError
@@ -14,6 +18,7 @@ from tests.cluster.support import (
     submit_votes,
     wait_until,
 )
+from tests.docs.support import REPOSITORY_ROOT, read_code_blocks
 
 SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmations
 VOTE = [0] * PROBE_COUNT
@@ -66,6 +71,26 @@ def test_no_route_serves_the_round_until_visits_have_confirmed_it(cluster):
 def test_phone_without_a_vote_gets_a_definite_answer(cluster):
     with pytest.raises(RoundClosedError):
         vote_in_visit(cluster, PHONES[-1])
+
+
+@pytest.mark.parametrize("language", ["python", "node"])
+def test_example_waits_for_the_labels_of_the_closed_round(cluster, tmp_path, language):
+    if language == "node" and shutil.which("node") is None:
+        pytest.skip("needs Node.js")
+    source = read_code_blocks("docs/python-client.md")[0][1].replace("0000", f"{PHONES[-1]:04}")
+    command = [sys.executable, "-u", "-c", source]
+    if language == "node":
+        command = ["node", REPOSITORY_ROOT / "examples/http_client.mjs", "network/cluster.json"]
+        command += map(str, [PHONES[-1], *VOTE])
+    run_command("cluster", "start", cluster.directory, f"--peer={PHONES[-1]}")
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+    with subprocess.Popen(command, cwd=tmp_path, text=True, **pipes) as process:
+        try:
+            assert "the vote is not counted" in process.stdout.readline()
+            vote_in_visit(cluster, PHONES[0])
+            assert process.wait(HANG_TIMEOUT_SECONDS) == 0
+        finally:
+            process.kill()
 
 
 @pytest.mark.parametrize("lost_servers", [(), (1, 2)])

@@ -12,13 +12,19 @@ from tallynet.learning.arrays import get_column_names
 from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array
-from tallynet.learning.sklearn_parameters import encode_class_parameters
+from tallynet.learning.sklearn_parameters import (
+    check_frozen_classifiers,
+    encode_class_parameters,
+    sort_classes,
+)
 from tallynet.learning.task import Task
+from tallynet.tally.vector import ABSTAIN
 
 
 class SklearnLearner(FeatureLearner):
     """Fits a clone of `estimator` after each round. `self.estimator` is the latest fit.
 
+    It is fitted to each class's position among the sorted `class_names`.
     Many estimators refuse a single class, so a `DummyClassifier` is fitted while there is only one.
     The estimator gets arrays. If it refuses them and the columns have names, it gets DataFrames.
     """
@@ -34,17 +40,21 @@ class SklearnLearner(FeatureLearner):
     ) -> None:
         self.estimator = self._template = estimator
         self._task = task
+        self._class_order: Array | None = None
         if task and task.class_names:  # an unknown class is refused before any fit needs it
-            encode_class_parameters(estimator, task, range(task.class_count))
+            self._class_order = sort_classes(task)
+            check_frozen_classifiers(estimator, task)
+            encode_class_parameters(estimator, task, self._class_order.tolist())
         self._needs_frames = False
         dtypes = getattr(features, "dtypes", ())
         self._column_dtypes = dict(zip(get_column_names(features), dtypes, strict=False))
         super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
 
     def fit_model(self, features: Array, targets: Array) -> None:
-        present = np.unique(targets).tolist()
-        template = DummyClassifier() if len(present) == 1 else self._template
-        if self._task and self._task.class_names:
+        template = DummyClassifier() if len(np.unique(targets)) == 1 else self._template
+        if self._task and self._class_order is not None:
+            targets = np.argsort(self._class_order)[targets]
+            present = self._class_order[np.unique(targets)].tolist()
             template = encode_class_parameters(template, self._task, present)
         try:
             self.estimator = clone(template).fit(self._create_input(features), targets)
@@ -57,7 +67,10 @@ class SklearnLearner(FeatureLearner):
     def predict_classes(self, features: Array) -> Array:
         features = self._convert_rows("features", features)
         self._check_scores(self._create_input(features))
-        return np.asarray(self.estimator.predict(self._create_input(features)))
+        numbers = np.asarray(self.estimator.predict(self._create_input(features)))
+        if self._class_order is None or numbers.dtype.kind not in "iu":
+            return numbers  # `predict_vote` refuses any other type
+        return np.where(numbers == ABSTAIN, ABSTAIN, self._class_order[numbers])
 
     def _create_input(self, features: Array) -> Any:
         """Return a copy, because a transformer may change its input in place."""

@@ -1,0 +1,78 @@
+"""A vote is what the estimator predicts by itself, in any order of the task's class names."""
+
+import numpy as np
+import pytest
+from sklearn.base import clone
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.ensemble import HistGradientBoostingClassifier, VotingClassifier
+from sklearn.linear_model import LogisticRegression
+from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV
+from sklearn.multiclass import OneVsOneClassifier, OneVsRestClassifier
+from sklearn.naive_bayes import GaussianNB
+from sklearn.neighbors import KNeighborsClassifier
+
+from tallynet.learning.sklearn_adapter import SklearnLearner
+from tallynet.learning.task import Task
+
+ROWS, PROBES = np.random.default_rng(0).normal(size=(2, 300, 2))
+SCORES = ROWS[:, 0] + np.random.default_rng(1).normal(size=len(ROWS))
+WEIGHTED = LogisticRegression(class_weight={0: 1, 1: 9})
+
+
+def check_predictions(estimator, targets, class_names):
+    learner = SklearnLearner(estimator, ROWS, targets, task=Task(PROBES, class_names=class_names))
+    expected = clone(estimator).fit(ROWS, targets).predict(PROBES)
+    assert learner.predict_names(PROBES).tolist() == expected.astype(str).tolist()
+
+
+@pytest.mark.parametrize("class_names", [["spam", "ham"], [10, 9]], ids=str)
+@pytest.mark.parametrize(
+    "estimator",
+    [
+        FixedThresholdClassifier(LogisticRegression(), threshold=0.9),
+        HistGradientBoostingClassifier(monotonic_cst=[1, 0], max_iter=10),
+        VotingClassifier([("only", WEIGHTED)]),
+        KNeighborsClassifier(2),
+    ],
+    ids=lambda estimator: type(estimator).__name__,
+)
+def test_positive_class_and_ties_follow_the_sorted_names(estimator, class_names):
+    check_predictions(estimator, np.where(SCORES > 0, *class_names), class_names)
+
+
+@pytest.mark.parametrize(
+    "estimator",
+    [
+        OneVsRestClassifier(WEIGHTED),
+        OneVsOneClassifier(WEIGHTED),
+        GridSearchCV(OneVsOneClassifier(LogisticRegression()), {"estimator": [WEIGHTED]}, cv=2),
+    ],
+    ids=lambda estimator: type(estimator).__name__,
+)
+def test_binary_members_keep_their_weights_on_a_peer_that_lacks_the_first_classes(estimator):
+    targets = np.array(list("cde"))[np.digitize(SCORES, [-1, 1])]
+    check_predictions(estimator, targets, list("abcde"))
+
+
+@pytest.mark.parametrize(
+    "estimator",
+    [LogisticRegression(class_weight={0: 1e6}), GaussianNB(priors=[1 - 1e-9, 1e-9])],
+    ids=lambda estimator: type(estimator).__name__,
+)
+def test_indices_and_priors_follow_the_order_of_the_task(estimator):
+    task = Task(PROBES, class_names=["spam", "ham"])
+    learner = SklearnLearner(estimator, ROWS, ["spam", "ham"] * 150, task=task)
+    assert set(learner.predict_names(PROBES)) == {"spam"}
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_frozen_classifier_is_refused_unless_its_classes_are_numbers(is_nested):
+    def freeze_classifier(targets):
+        frozen = pytest.importorskip("sklearn.frozen")
+        estimator = frozen.FrozenEstimator(LogisticRegression().fit(ROWS, targets))
+        return CalibratedClassifierCV(estimator) if is_nested else estimator
+
+    targets = (SCORES > 0).astype(int)
+    check_predictions(freeze_classifier(targets), targets, [1, 0])
+    with pytest.raises(ValueError, match="has a frozen classifier"):
+        check_predictions(freeze_classifier(targets + 1), targets + 1, [1, 2])
