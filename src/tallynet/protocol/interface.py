@@ -28,6 +28,7 @@ class Table(enum.IntEnum):
     CHOSEN = 10  # by height: the hash of a decision that is chosen, and not announced yet
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
     CONFIRMATIONS = 12  # index 0: the hash of the last `Final` decision, and its confirmations
+    FETCHED_DECISION = 13  # by height: one that a catch-up has fetched, and not applied yet
 
 
 class Key(NamedTuple):

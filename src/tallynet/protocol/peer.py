@@ -127,7 +127,7 @@ class Peer:
         )
         self._bases = UploadBases(genesis.settings)
         self._catch_up = CatchUp(
-            environment, detector, random, history, self._labels, self._apply_decisions
+            environment, detector, disk, random, history, self._labels, self._apply_decisions
         )
         self._membership = MembershipAgent(environment, detector, verifier, history)
         self._repair = Repair(

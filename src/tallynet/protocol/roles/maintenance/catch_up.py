@@ -7,10 +7,12 @@ from random import Random
 
 import numpy as np
 
+from tallynet.protocol.chain.fetched_decisions import FetchedDecisions
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.labels import MAX_PAGE_BYTES, LabelStore
 from tallynet.protocol.environment.change_verifier import Claim, list_claims
 from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import (
@@ -35,13 +37,15 @@ ALTERNATIVE_SOURCE_COUNT = 2
 class CatchUp:
     """A peer enters a height only with the last final labels, which its votes are coded against.
 
-    So pages are buffered until the last one brings those labels. Older labels are not needed.
+    So pages are stored aside until the last one brings those labels. Older labels are not needed.
+    The last page ends with its sender's last decision, whose hash covers all earlier pages.
     """
 
     def __init__(
         self,
         environment: Environment,
         detector: FailureDetector,
+        disk: Disk,
         random: Random,
         history: History,
         labels: LabelStore,
@@ -62,7 +66,7 @@ class CatchUp:
         self._busy_source: int | None = None  # it has deferred the last request
         self._idle_time = -math.inf  # when this peer's uplink has sent the labels of its pages
         self._request_time = math.inf
-        self._buffered: list[Decision] = []
+        self._fetched = FetchedDecisions(disk, history)
         self._retries = detector.create_retries()
         # Until when a page may be in transit, by (requester, its session, start height). The
         # transport drops only equal copies, and a page changes with each decision of its sender.
@@ -70,7 +74,8 @@ class CatchUp:
 
     def reset_progress(self) -> None:
         """Forget what referred to the height that the peer has just left."""
-        self._buffered, self._retries = [], self._detector.create_retries()
+        self._fetched.handle_new_height()
+        self._retries = self._detector.create_retries()
         self._busy_source = None
         if self._source_height <= self._history.height:
             self._source, self._request_time = None, math.inf
@@ -91,7 +96,8 @@ class CatchUp:
         key = (sender, self._detector.get_session(sender), request.start_height)
         if key in self._page_times:
             return
-        start = max(1, request.start_height)
+        # The requester may have fetched as much from another source, or in an earlier process.
+        start = max(1, min(request.start_height, max(request.height, history.height - 1)))
         decisions, change_count = self._read_page(start)
         labels, is_last = None, start + len(decisions) == history.height
         if is_last and request.last_final_round < history.last_final_round:
@@ -106,31 +112,38 @@ class CatchUp:
 
     def list_claims(self, page: HistoryPage) -> list[Claim]:
         """Return the changes of the decisions that `handle_page` would buffer."""
-        decisions: list[Decision] = []
-        for decision in page.decode_decisions():
-            if decision.height == self._next_height + len(decisions):
+        fetched, decisions = self._fetched, list[Decision]()
+        if any(map(fetched.conflicts_with, received := page.decode_decisions())):
+            return []
+        for decision in received:
+            if decision.height == fetched.next_height + len(decisions):
                 decisions.append(decision)
-        keyring = reduce(Keyring.apply_decision, self._buffered, self._history.keyring)
+        keyring = reduce(Keyring.apply_decision, fetched.decisions, self._history.keyring)
         return list_claims(keyring, decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
-        if not page.decisions and sender == self._source and page.height > self._next_height:
+        fetched, received, height = self._fetched, page.decode_decisions(), self._history.height
+        self._clock.schedule_check(self._clock.now)
+        if not received and sender == self._source and page.height > height:
             self._search_other_source()
-        elif not page.decisions and sender == self._source:  # it has lost its disk since
+        elif not received and sender == self._source:  # it has lost its disk since
             self._source, self._request_time = None, math.inf
-        for decision in page.decode_decisions():
-            if decision.height == self._next_height:
-                self._buffer_decision(decision)
-        if not self._buffered or self._next_height != page.height:
-            self._clock.schedule_check(self._clock.now)
+        if any(map(fetched.conflicts_with, received)):
+            if sender == self._source:  # the earlier source had another chain
+                fetched.discard_decisions()
             return
-        for decision in reversed(self._buffered):
-            if isinstance(decision.outcome, Final):
-                if not self._store_labels(decision.round_number, decision.outcome, page):
-                    return
-                break
-        self._outbox.count_mark(Mark.HISTORY_FETCHED)
-        self._apply_decisions(self._buffered)
+        for decision in received:
+            if decision.height == fetched.next_height:
+                fetched.append_decision(decision)
+        is_last = bool(received) and received[-1].height == page.height - 1
+        if is_last and height < page.height <= fetched.next_height:
+            decisions = fetched.decisions[: page.height - height]
+            if self._store_last_labels(decisions, page):
+                self._outbox.count_mark(Mark.HISTORY_FETCHED)
+                self._apply_decisions(decisions)
+            elif sender == self._source and page.labels is None:
+                self._search_other_source()
+        fetched.save_decisions()
 
     def postpone_request(self, time: float) -> None:
         self._request_time = max(self._request_time, time)
@@ -147,17 +160,13 @@ class CatchUp:
         if source is None or not self._clock.check_deadline(self._request_time):
             return
         if not self._detector.watch_peer(source):
-            self._source, self._request_time, self._buffered = None, math.inf, []
-        elif self._retries.should_transmit(self._next_height, source):
+            self._source, self._request_time = None, math.inf
+        elif self._retries.should_transmit(next_height := self._fetched.next_height, source):
             last_final_round = self._history.last_final_round
             request = HistoryRequest(
-                self._history.height, self._next_height, last_final_round, get_proposal_hash()
+                self._history.height, next_height, last_final_round, get_proposal_hash()
             )
             self._outbox.send_message(source, request)
-
-    @property
-    def _next_height(self) -> int:
-        return self._history.height + len(self._buffered)
 
     def _read_page(self, start_height: int) -> tuple[list[bytes], int]:
         """Return the encoded decisions, and the number of their joins and removals."""
@@ -166,7 +175,7 @@ class CatchUp:
             decision = self._history.get_decision(height)
             decisions.append(decision.encoded)
             change_count += len((*decision.joins, *decision.removals, *decision.accepted_removals))
-            if change_count >= CHANGES_PER_PAGE:
+            if change_count >= CHANGES_PER_PAGE or sum(map(len, decisions)) >= MAX_PAGE_BYTES:
                 break
         return decisions, change_count
 
@@ -187,20 +196,19 @@ class CatchUp:
             if worker != self._index:
                 self._detector.send_ping(worker)
 
-    def _buffer_decision(self, decision: Decision) -> None:
-        buffered, epoch = self._buffered, self._history.epoch
-        decision.check_position(
-            buffered[-1].compute_next_position() if buffered else epoch.position
-        )
-        self._buffered.append(decision)
+    def _store_last_labels(self, decisions: list[Decision], page: HistoryPage) -> bool:
+        """Return False if `decisions` need labels that `page` does not supply."""
+        for decision in reversed(decisions):
+            if isinstance(decision.outcome, Final):
+                return self._store_labels(decision.round_number, decision.outcome, page)
+        return True
 
     def _store_labels(self, round_number: int, final: Final, page: HistoryPage) -> bool:
         encoded = page.labels
         last_round = self._history.last_final_round
         has_base = round_number == last_round + 1 and self._labels.fetch_codec(round_number)
         if encoded is None or (encoded.is_delta and not has_base):
-            self._buffered = []  # the page answers a request of an earlier process
-            return False
+            return False  # its sender lacks them, or answers a request of an earlier process
         labels = self._labels.verify_labels(round_number, encoded, final)
         self._labels.store_labels(round_number, encoded, labels)
         return True

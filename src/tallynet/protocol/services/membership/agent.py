@@ -80,6 +80,8 @@ class MembershipAgent:
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
         if request.member.index != sender:
             raise RemoteProtocolError(f"peer {sender} asks to join as {request.member.index}")
+        if not self._history.epoch.registry.is_unused_index(sender):
+            return  # it has yet to fetch its own join, and a key order may have followed that
         self._verifier.require_signatures([(self._history.keyring, request.member)])
         now, process = self._clock.now, self._joining.get(sender)
         if process is None or process.nonce != request.nonce:
