@@ -144,3 +144,22 @@ async def test_peer_without_a_monitor_redials_when_it_sends_on_a_stalled_connect
     await exchange_frame(sender, receiver)
     assert sender.reconnections == [0]
     assert not sender.failures
+
+
+@needs_linux
+@run_async
+async def test_server_closes_the_idle_connection_of_a_phone_that_has_vanished():
+    network = create_network(3, outbound_only=[1, 2])
+    server = await start_endpoint(
+        network, 0, keepalive_idle_seconds=1, unacknowledged_timeout_seconds=1
+    )
+    running, vanished = [await start_endpoint(network, index) for index in (1, 2)]
+    for phone in (running, vanished):
+        await exchange_frame(phone, server)
+    vanished.transport._monitor_task.cancel()
+    await asyncio.sleep(0.5)  # all data is acknowledged
+    break_connections(vanished)
+
+    await wait_until(lambda: server.transport.count_connections() == 1)
+    await exchange_frame(server, running)
+    assert server.transport.counters.handshakes == 2

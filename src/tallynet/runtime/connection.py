@@ -37,6 +37,7 @@ from tallynet.runtime.logs import log_warning
 from tallynet.runtime.sockets import (
     TcpState,
     count_kernel_bytes,
+    enable_keepalive,
     read_tcp_state,
     set_user_timeout,
 )
@@ -171,6 +172,10 @@ class Connection(asyncio.Protocol):
             limits = self._owner.limits
             extension = limits.congestion_extension_seconds if is_extended else 0
             set_user_timeout(self._stream, limits.unacknowledged_timeout_seconds + extension)
+
+    def enable_keepalive(self) -> None:
+        if not self._stream.is_closing():
+            enable_keepalive(self._stream, self._owner.limits.keepalive_idle_seconds)
 
     def close_gracefully(self) -> None:
         if not self.is_closing:

@@ -17,6 +17,9 @@ class TransportLimits:
     unacknowledged_timeout_seconds: float = 15.0
     # Added to it while this peer's own uplink is congested, and so drops retransmissions.
     congestion_extension_seconds: float = 30.0
+    # After this much silence, TCP probes a peer that cannot be dialled. Its connection is never
+    # evicted, and would otherwise outlive a device that has vanished.
+    keepalive_idle_seconds: int = 600
     # An incomplete frame must grow by `frame_progress_bytes` in each `frame_progress_seconds`.
     frame_progress_seconds: float = 60.0
     frame_progress_bytes: int = 4_096

@@ -26,6 +26,15 @@ def set_user_timeout(stream: asyncio.BaseTransport, timeout_seconds: float) -> N
         )
 
 
+def enable_keepalive(stream: asyncio.BaseTransport, idle_seconds: int) -> None:
+    """Make the kernel probe the connection after `idle_seconds` of silence, and fail a dead one."""
+    tcp_socket = stream.get_extra_info("socket")
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform in _LINUX_PLATFORMS:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, idle_seconds)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, idle_seconds)
+
+
 def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
     """Return the default state on other systems than Linux, and for a stream that is closing."""
     if sys.platform not in _LINUX_PLATFORMS or stream.is_closing():

@@ -249,6 +249,8 @@ class Transport:
             link.has_lost_frames = True
         link.established.append(connection)
         link.is_dialable = self._find_dialable_member(link.peer) is not None
+        if not link.is_dialable:
+            connection.enable_keepalive()
         self._advance_link(link)
         if len(self._links) > self.limits.peak_link_count:
             self._evict_links(self.limits.peak_link_count, idle_seconds=0)
