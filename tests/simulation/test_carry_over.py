@@ -6,9 +6,10 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
-from tallynet.protocol.messages.dispersal import StoreFragments
+from tallynet.protocol.messages.dispersal import EvidenceReply, StoreFragments
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
+from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.simulation.network import Cut
 from tallynet.simulation.reference import hash_integers
@@ -229,3 +230,16 @@ def test_delegate_that_hears_three_of_five_holders_aborts_no_attempt(monkeypatch
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
     assert message_counts[CellClosed] and list_abort_reasons(simulation) == []
+
+
+def test_inconclusive_search_is_repeated_long_after_the_carry_timeout():
+    simulation, servers, phones = start_fleet(5, 5)
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    simulation.network.lost_types = {EvidenceReply, FragmentsReply}
+    abort_attempt(simulation, servers[0])
+    admit_votes(simulation, servers[:1])
+    simulation.scheduler.advance_time(25 * TIMING.carry_timeout_seconds)
+    simulation.network.lost_types = set()
+
+    assert set(phones) <= simulation.wait_for_round(1, 150).counted.keys()

@@ -225,9 +225,13 @@ class MigrationTracker:
             self._record_result(voter)
         else:
             self._outbox.count_mark(Mark.SEARCH_INCONCLUSIVE)
-            if self._is_in_progress:
-                delay = min(failure.delay, self._timing.retry_delay_seconds)
-                failure.repeat_time = now + delay
+            # The links of a source can heal without any change in this peer's suspicions.
+            timing = self._timing
+            limit = (
+                timing.retry_delay_seconds if self._is_in_progress else timing.carry_timeout_seconds
+            )
+            failure.delay = min(failure.delay, limit)
+            failure.repeat_time = now + failure.delay
         self._clock.schedule_check(now)
 
     def _record_admissions(self, admitted: Admissions) -> None:
