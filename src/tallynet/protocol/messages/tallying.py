@@ -66,3 +66,4 @@ class FragmentsReply(TallyMessage, tag=47):
     # It answers a `RestoreRequest`. Without a fragment, it refuses: the sender reaches too few
     # holders to rebuild this vote.
     is_restored: bool = False
+    has_vote: bool = False  # the round is final, and the sender is the voter and stores that vote

@@ -63,7 +63,7 @@ class Voter:
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
-        self.admitted_id: VoteId | None = None
+        self.admitted_id: VoteId | None = disk.read_row(Key(Table.ADMISSION, epoch.height))
         self._epoch = epoch
         self._cell = cell
         self._codec = codec
@@ -72,7 +72,7 @@ class Voter:
         self._get_measured_uplink = get_measured_uplink
         self._retries = detector.create_retries()
         self._is_answered = False
-        self._is_admission_synced = False
+        self._is_admission_synced = self.admitted_id is not None  # by an earlier process
         self._is_exclusive = False  # whether no other vector than the admitted one can be counted
         self._is_slot_free = False  # according to the cell's leader
         # The leader that answered last, its session, and until when it is not asked again.
@@ -121,10 +121,15 @@ class Voter:
         is_synced = self._is_admission_synced and self._synced_digest == vote.digest
         if self.admitted_id == vote_id and is_synced:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
-        is_displaced = self._is_admission_synced and self.admitted_id != vote_id
+        is_displaced = self._is_admission_confirmed and self.admitted_id != vote_id
         if vote.digest != self._saved.digest or is_displaced:
             return VoteResult(self._classify_other_vector())
         return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote_id))
+
+    @property
+    def _is_admission_confirmed(self) -> bool:
+        """A row of an earlier process does not say whether another vector can be counted."""
+        return self._is_admission_synced and self._is_answered
 
     @property
     def _is_fresh(self) -> bool:
@@ -152,7 +157,7 @@ class Voter:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
         if self._is_fresh or (self._is_admission_synced and self._is_exclusive):
             return VoteState.ALREADY_VOTED
-        if not self._is_admission_synced:
+        if not self._is_admission_confirmed:
             return VoteState.CATCHING_UP
         if self._answer is not None:  # more holders may have the admission by the next request
             leader, session, reminder_time = self._answer

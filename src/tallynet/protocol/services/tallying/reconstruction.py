@@ -152,16 +152,11 @@ class FragmentReconstruction:
                 voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
             )
             self._rebuilds[voter, vote_id] = rebuild
-            if slices := self._dispersed.get((voter, vote_id)):
+            slices = self._dispersed.get((voter, vote_id))
+            if not slices and voter == self._index:
+                slices = self._read_own_slices(rebuild.cell, vote_id)
+            if slices:
                 rebuild.vote = (vote_id, slices)
-            elif voter == self._index:
-                saved = read_saved_vote(self._disk, self._epoch.round_number)
-                if (
-                    saved is not None
-                    and saved.height == self._epoch.height
-                    and decode_vote(self._codec, saved.slices, vote_id) is not None
-                ):
-                    rebuild.vote = (vote_id, saved.slices)
             if rebuild not in self._list_queued_rebuilds():
                 self._request_fragments(rebuild)
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -191,7 +186,8 @@ class FragmentReconstruction:
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
             rebuild.answered.add(sender)
-            rebuild.responders.add(sender)
+            if not reply.has_vote:  # otherwise it answers a `RestoreRequest`, so nothing is lost
+                rebuild.responders.add(sender)
             for _, vote_id, fragment_index, data in reply.fragments:
                 if rebuild.vote_id == vote_id and fragment_index < MAXIMUM_FRAGMENT_COUNT:
                     rebuild.fragments[fragment_index] = data
@@ -208,6 +204,15 @@ class FragmentReconstruction:
         for rebuild in self._rebuilds.values():
             if rebuild not in queued:
                 self._request_fragments(rebuild)
+
+    def _read_own_slices(self, cell: Cell, vote_id: VoteId) -> list[bytes] | None:
+        """A vote that holders have carried over is saved with the slices of another attempt."""
+        saved = read_saved_vote(self._disk, self._epoch.round_number)
+        if saved is None or (vector := decode_vote(self._codec, saved.slices, vote_id)) is None:
+            return None
+        if len(saved.slices) == cell.slice_count:
+            return saved.slices
+        return self._codec.encode_slices(vector, cell.slice_count)
 
     def _list_queued_rebuilds(self) -> list[Rebuild]:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""

@@ -8,6 +8,7 @@ from random import Random
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.saved_vote import read_saved_vote
 from tallynet.protocol.chain.vote_ids import read_archived_set
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
@@ -31,6 +32,7 @@ from tallynet.protocol.records.cell_log import (
     Admissions,
     VoteId,
     compute_closed_set_checksum,
+    get_vote_id,
 )
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
@@ -262,7 +264,11 @@ class VoteStore:
         voter, vote_id = request.voter, request.vote_id
         stored = self.fragments.get((voter, vote_id), {})
         fragments = [Fragment(voter, vote_id, *item) for item in stored.items()]
-        reply = FragmentsReply(self._history.height, self.epoch.height, voter, fragments)
+        is_own = voter == self._environment.identity.index and self.custody.is_final
+        saved = read_saved_vote(self._disk, self.epoch.round_number) if is_own else None
+        has_vote = saved is not None and get_vote_id(saved.digest) == vote_id
+        heights = (self._history.height, self.epoch.height)
+        reply = FragmentsReply(*heights, voter, fragments, has_vote=has_vote)
         self._outbox.send_message(sender, reply)
 
     def check_timeouts(self) -> None:

@@ -1,0 +1,77 @@
+"""A voter uses what its own disk has of its vote."""
+
+from tallynet.protocol.interface import Table, VoteState
+from tallynet.protocol.messages.dispersal import Admission
+from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    read_tally,
+    run_round,
+    start_peers,
+)
+from tests.simulation.test_carry_over import abort_attempt, start_fleet
+from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, start_with_voter
+
+
+def destroy_fragments(simulation, peers):
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers(peers)
+    for peer in peers:
+        storage = simulation.nodes[peer].storage
+        storage.destroy_rows([key for key in storage.list_keys() if key.table is Table.FRAGMENT])
+
+
+def test_restarted_voter_repeats_its_acknowledgement_without_its_leader():
+    simulation, voter = start_with_voter()
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    simulation.network.lost_types = {Admission}
+    start_peers(simulation, [voter])
+
+    assert get_status(simulation, voter).vote == "admitted"
+    assert poll_vote(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    assert poll_vote(simulation, voter, SECOND) is VoteState.CATCHING_UP
+
+
+def test_voter_supplies_its_vote_that_holders_have_carried_over():
+    simulation, servers, _ = start_fleet(5, 0)
+    status = get_status(simulation, 0)
+    voter = max(set(servers) - {status.proposer, status.cell_leader})
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    abort_attempt(simulation, status.cell_leader)
+    assert voter in run_round(simulation, set(servers) - {voter}).counted
+    start_peers(simulation, [voter])
+    destroy_fragments(simulation, servers)
+    start_peers(simulation, servers)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    for peer in servers:
+        assert simulation.nodes[peer].process.peer.requests.list_lost_rounds() == ([], [])
+    read_tally(simulation, servers[0], 1)
+
+
+def test_tally_is_not_lost_while_a_server_has_its_own_vote():
+    simulation, servers, phones = start_fleet(5, 1)
+    simulation.stop_peers(phones)
+    run_round(simulation, servers)
+    start_peers(simulation, phones)
+    run_round(simulation, servers + phones)
+    simulation.stop_peers(phones)  # so round 2 is lost
+    destroy_fragments(simulation, servers)
+    simulation.network.lost_types = {RestoreRequest}
+    start_peers(simulation, servers)
+    lost_rounds = set()
+    for step in range(240):
+        if step == 60:
+            simulation.network.lost_types = set()
+        simulation.scheduler.advance_time(0.5)
+        for process in simulation.list_processes():
+            lost_rounds.update(process.peer.requests.list_lost_rounds()[1])
+
+    assert lost_rounds == {2}
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    read_tally(simulation, servers[0], 1)
