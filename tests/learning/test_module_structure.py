@@ -1,6 +1,10 @@
 """Modules with equal `state_dict`s that compute different functions are not merged."""
 
 import pytest
+from msgspec.structs import replace
+
+from tallynet.learning.bridge import Bridge
+from tallynet.learning.task import Task
 
 torch = pytest.importorskip("torch")
 describe_module = pytest.importorskip("tallynet.learning.torch_adapter").describe_module
@@ -16,3 +20,18 @@ def describe_attention(head_count=1, buffer_value=0.0):
 @pytest.mark.parametrize("change", [{"head_count": 8}, {"buffer_value": 1.0}])
 def test_setting_or_unsaved_buffer_changes_the_architecture(change):
     assert describe_attention() == describe_attention() != describe_attention(**change)
+
+
+def test_activation_function_changes_the_architecture_of_new_tasks():
+    def create_task(activation, **changes):
+        torch.manual_seed(0)
+        layer = torch.nn.TransformerEncoderLayer(4, 1, 4, activation=activation)
+        return Task([0], 2, bridge=Bridge(replace(describe_module(layer), **changes), 1, 1))
+
+    task = create_task("gelu")
+    assert not task.has_digest(create_task("relu").compute_digest())
+    for stored in (
+        create_task("gelu", function_names=()),
+        create_task("gelu", function_names=(), structure_digest=""),
+    ):
+        assert task.has_digest(stored.compute_digest())

@@ -103,6 +103,17 @@ def test_cohort_that_has_just_died_is_shown_among_many(page):
     assert page.locator("#missing bdi").first.inner_text() == best_name
 
 
+def test_mostly_unreachable_cohort_is_shown_among_many_without_a_vote(page):
+    snapshot = build_large_snapshot()
+    cohorts = snapshot.attendance.cohorts
+    for name, cohort in cohorts.items():
+        cohorts[name] = msgspec.structs.replace(cohort, vote_count=0, not_voted=[0], unreachable=[])
+    unreachable = list(range(COHORT_SIZE - 1))
+    cohorts[NAMES[-1]] = msgspec.structs.replace(cohort, vote_count=1, unreachable=unreachable)
+    show_snapshot(page, snapshot)
+    assert page.locator("#missing bdi").all_inner_texts()[:2] == [NAMES[0], NAMES[-1]]
+
+
 def test_gauge_shows_the_count_of_the_alert(page):
     progress = Progress(0, 24_000, 20_000, "20,000 peers are reachable; a decision needs 24,000")
     show_snapshot(page, build_snapshot(0, 0, cause="no_quorum", progress=progress))

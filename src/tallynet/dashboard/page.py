@@ -78,7 +78,10 @@ def _compute_times(final_round: FinalRound) -> RoundTimes | None:
 
 
 def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, CohortAttendance]]:
-    """Return the cohorts that lack a vote or a peer, with the lowest share of votes first."""
+    """Return the cohorts that lack a vote or a peer, the worst first.
+
+    The order alternates between the lowest share of votes and the highest of unreachable peers.
+    """
     if attendance is None:
         return []
     cohorts = [
@@ -86,7 +89,11 @@ def _list_missing_cohorts(attendance: Attendance | None) -> list[tuple[str, Coho
         for name, cohort in attendance.cohorts.items()
         if cohort.unreachable or (cohort.not_voted and attendance.is_voting)
     ]
-    return sorted(cohorts, key=lambda item: _rank_cohort(item[1]))
+    by_votes = sorted(cohorts, key=lambda item: _rank_cohort(item[1]))
+    by_outage = sorted(cohorts, key=lambda item: _rank_cohort(item[1])[::-1])
+    return list(
+        dict(item for pair in zip(by_votes, by_outage, strict=True) for item in pair).items()
+    )
 
 
 def _rank_cohort(cohort: CohortAttendance) -> tuple[float, float]:

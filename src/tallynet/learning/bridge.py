@@ -33,6 +33,7 @@ class Architecture(Struct, frozen=True, omit_defaults=True):
     initial_digest: str
     # Of what is not merged, but gives the rows their meaning: layer types and frozen values.
     structure_digest: str = ""
+    function_names: tuple[str, ...] = ()  # of the functions that layers hold, such as activations
 
     @classmethod
     def from_initial_rows(cls, name: str, rows: Array) -> Self:

@@ -1,6 +1,7 @@
 """A learner for any PyTorch module that returns class logits. It needs the `torch` extra."""
 
 import hashlib
+import inspect
 from collections.abc import Callable, Iterator
 
 import msgspec
@@ -32,7 +33,21 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
     shapes = ", ".join(str(list(parameter.shape)) for parameter in _list_trainable(module))
     name = f"{type(module).__name__}({shapes})"
     architecture = Architecture.from_initial_rows(name, _read_rows(module, row_width))
-    return msgspec.structs.replace(architecture, structure_digest=_hash_structure(module))
+    return msgspec.structs.replace(
+        architecture,
+        structure_digest=_hash_structure(module),
+        function_names=_list_function_names(module),
+    )
+
+
+def _list_function_names(module: torch.nn.Module) -> tuple[str, ...]:
+    """A wrapper may replace `forward` or a private attribute on some peers only."""
+    return tuple(
+        value.__name__
+        for layer in module.modules()
+        for name, value in vars(layer).items()
+        if inspect.isroutine(value) and name != "forward" and not name.startswith("_")
+    )
 
 
 def _hash_structure(module: torch.nn.Module) -> str:

@@ -39,10 +39,13 @@ def _raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
 
 @contextlib.contextmanager
 def _replace_handlers(handler: Callable[[int, FrameType | None], object]) -> Iterator[None]:
-    """Ignored signals, as under `nohup`, stay ignored. Only the main thread receives signals."""
+    """Ignored signals, as under `nohup`, stay ignored. Only the main thread receives signals.
+
+    The handler of a native host application is None, and stays, since Python cannot restore it.
+    """
     with contextlib.ExitStack() as stack:
         if threading.current_thread() is threading.main_thread():
             for number in _SIGNALS:
-                if signal.getsignal(number) != signal.SIG_IGN:
+                if signal.getsignal(number) not in (signal.SIG_IGN, None):
                     stack.callback(signal.signal, number, signal.signal(number, handler))
         yield

@@ -1,5 +1,6 @@
 """One phone's keyboard: it votes, keeps its best model, and suggests words."""
 
+import copy
 import functools
 import math
 from collections.abc import Iterable, Iterator
@@ -26,6 +27,11 @@ from tallynet.learning.keyboard.tokens import (
     split_held_out,
     split_tokens,
 )
+from tallynet.learning.keyboard.voted_text import (
+    NO_CHECKSUMS,
+    compute_message_checksums,
+    count_voted_tokens,
+)
 from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.sparse_counts import WORD_MASK
@@ -33,6 +39,7 @@ from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
 _NO_WEIGHTS: State = {}
+_VOTED_NAME = "voted_checksums"
 
 
 class Metrics(NamedTuple):
@@ -76,6 +83,17 @@ class PrivateText:
         training, self.held_out = split_held_out(self.whole.tokens)
         self.training = Text(text.words, training)
 
+    def exclude_voted_text(self, voted_checksums: Array) -> "PrivateText":
+        """Return a text that holds out no voted message, as it would after a deletion."""
+        voted_count = count_voted_tokens(self.whole, voted_checksums)
+        if voted_count <= len(self.training.tokens):
+            return self
+        text = copy.copy(self)
+        vars(text).pop("voter", None)
+        training, text.held_out = split_held_out(self.whole.tokens, voted_count)
+        text.training = Text(self.whole.words, training)
+        return text
+
     @functools.cached_property
     def voter(self) -> Voter:
         return Voter(self._task, self.training)
@@ -96,9 +114,8 @@ class Keyboard:
         self._log = LabelLog()
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
-        self._watcher = TextWatcher(
-            Path(text_path), lambda path: self._set_text(PrivateText(task, path))
-        )
+        self._voted_checksums: Array = NO_CHECKSUMS
+        self._watcher = TextWatcher(Path(text_path), self._load_text)
 
     @property
     def label_round(self) -> int:
@@ -110,6 +127,8 @@ class Keyboard:
         round_number = previous.round + 1 if previous else 1
         elected_words = set(self._log.spellings.tolist())
         probes = select_probes(self.task, previous)
+        if self._watcher.is_readable:
+            self._voted_checksums = compute_message_checksums(self._text.training)
         return self._text.voter.create_vote(round_number, probes, elected_words)
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
@@ -140,7 +159,7 @@ class Keyboard:
         del self._models[0]
 
     def get_state(self) -> State:
-        state = self._log._asdict()
+        state = self._log._asdict() | {_VOTED_NAME: self._voted_checksums}
         for index, model in enumerate(self._models):
             state[f"model{index}.label_round"] = np.array(model.label_round)
             state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
@@ -152,6 +171,9 @@ class Keyboard:
     def set_state(self, state: State) -> None:
         self._log = LabelLog.from_state(state)
         self._assessments = []
+        self._voted_checksums = state.get(_VOTED_NAME, NO_CHECKSUMS)
+        if (text := self._text.exclude_voted_text(self._voted_checksums)) is not self._text:
+            self._set_text(text)
         newest_round = self._log.spelling_rounds.max(initial=0)  # for checkpoints of format 1
         self._models = [
             _Model(
@@ -243,6 +265,9 @@ class Keyboard:
         predictor = Predictor(self.task, text, fleet, self._create_base(model.weights))
         predictor.offsets = model.offsets
         return predictor
+
+    def _load_text(self, path: Path | None) -> None:
+        self._set_text(PrivateText(self.task, path).exclude_voted_text(self._voted_checksums))
 
     def _set_text(self, text: PrivateText) -> None:
         self._text = text

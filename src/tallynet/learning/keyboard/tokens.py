@@ -139,16 +139,18 @@ def select_padded_contexts(tokens: Array, positions: Array, length: int) -> Arra
     return np.where(contexts == ABSENT, START_CLASS, contexts)
 
 
-def split_held_out(tokens: Array) -> tuple[Array, Array]:
+def split_held_out(tokens: Array, voted_count: int = 0) -> tuple[Array, Array]:
     """Return the messages to learn from, and the newest ones, on which models are compared.
 
     A growing text never holds out a token that was learned, so a short one leaves its end unused.
+    The first `voted_count` tokens are never held out.
     """
     size = min(len(tokens) // HELD_OUT_DIVISOR, MAXIMUM_HELD_OUT_COUNT)
-    if len(tokens) < MINIMUM_HELD_OUT_TEXT_COUNT:
-        first_size = MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR
-        return tokens[: MINIMUM_HELD_OUT_TEXT_COUNT - first_size], tokens[:0]
-    return split_tokens(tokens, len(tokens) - size)
+    first_size = MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR
+    position = max(len(tokens) - size, MINIMUM_HELD_OUT_TEXT_COUNT - first_size, voted_count)
+    if len(tokens) - position < first_size:
+        return tokens[:position], tokens[:0]
+    return split_tokens(tokens, position)
 
 
 def split_tokens(tokens: Array, position: int) -> tuple[Array, Array]:
