@@ -137,6 +137,5 @@ def test_file_is_replaced_under_the_signal_handler_of_a_native_host(tmp_path, mo
     replaced_signals = []
     monkeypatch.setattr(signal, "getsignal", lambda number: None)  # a handler from before Python
     monkeypatch.setattr(signal, "signal", lambda number, handler: replaced_signals.append(number))
-    with replace_file(tmp_path / "model") as file:
-        file.write(b"new")
+    replace_file(tmp_path / "model", b"new")
     assert ((tmp_path / "model").read_bytes(), replaced_signals) == (b"new", [])
