@@ -20,7 +20,7 @@ from benchmarks.harness.recorder import Host
 from benchmarks.harness.rounds import Round
 from benchmarks.harness.usage import UsageMeter
 from benchmarks.harness.variants import REPLACEMENT
-from benchmarks.harness.workload import DISK_ACTIONS, Fault, Workload
+from benchmarks.harness.workload import DISK_ACTIONS, PARTITION_ACTIONS, Fault, Workload
 
 SETTLE_SECONDS = 2.0
 IDLE_WINDOW_SECONDS = 5.0
@@ -193,7 +193,7 @@ class Driver:
 
         After every second fault of a disk, the vector is a different one.
         """
-        is_restart = fault.action not in ("pause", "partition")
+        is_restart = fault.action not in ("pause", *PARTITION_ACTIONS)
         is_replaced = fault.action in DISK_ACTIONS and next(self._replacement_choices)
         for current in map(self._rounds.__getitem__, {fault.round_number, max(self._rounds)}):
             if peer in current.variants:

@@ -58,8 +58,9 @@ COUNTER_NAMES = (
 PEER_DTYPE = np.dtype(
     [(name, "i8") for name in ("uplink_kbps", "downlink_kbps", "delay_ns")]
     + [("loss_rate", "f8")]
-    + [(name, "i8") for name in ("group", "uplink_idle_ns", "downlink_idle_ns", *COUNTER_NAMES)]
-    + [("padding", "V32")]
+    + [("group", "i8"), ("one_way_mask", "i8")]
+    + [(name, "i8") for name in ("uplink_idle_ns", "downlink_idle_ns", *COUNTER_NAMES)]
+    + [("padding", "V24")]
 )
 WORKER_DTYPE = np.dtype(
     [(name, "i8") for name in ("forwarded_packets", "late_packets", "total_lag_ns", "max_lag_ns")]
@@ -153,6 +154,13 @@ class EmulatedNetwork:
         if len(groups) != len(self._links):
             raise ValueError(f"len(groups) must be {len(self._links)}, got {len(groups)}")
         self._peers["group"] = groups
+
+    def set_one_way_partitions(self, source_groups: Sequence[Iterable[int]]) -> None:
+        """Drop packets from each of at most 63 `source_groups` to the peers outside that group."""
+        masks = np.zeros(len(self._links), np.int64)
+        for bit, sources in enumerate(source_groups):
+            masks[list(sources)] |= 1 << bit
+        self._peers["one_way_mask"] = masks
 
     def enable_firewall(self) -> None:
         """Drop the TCP packets to `BLOCKED_PORT` of any peer."""

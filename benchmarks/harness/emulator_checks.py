@@ -164,6 +164,23 @@ def test_partition_drops_silently_and_heals() -> None:
 
 
 @run_in_namespace
+def test_one_way_partition_drops_only_the_packets_that_leave_a_group() -> None:
+    with EmulatedNetwork([FAST_LINK] * 3) as network:
+        client, server = connect_peers(network, 0, 2)
+        network.set_one_way_partitions([[0, 1]])
+        server.sendall(b"y")
+        assert client.recv(1) == b"y"
+        client.sendall(b"x")
+        server.settimeout(1.0)
+        with pytest.raises(TimeoutError):
+            server.recv(1)
+        assert measure_round_trip_ms(*connect_peers(network, 0, 1)) < 50
+        network.set_one_way_partitions([])
+        server.settimeout(TIMEOUT_SECONDS)
+        assert server.recv(1) == b"x"
+
+
+@run_in_namespace
 def test_tcp_counters_include_headers() -> None:
     with EmulatedNetwork([FAST_LINK] * 3) as network:
         connection = connect_peers(network, 0, 1)

@@ -6,7 +6,7 @@ import itertools
 import json
 import shutil
 from collections import Counter, defaultdict
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -58,6 +58,7 @@ class FaultInjector:
         self._kill_counts = Counter(self._select_local(workload.list_peers(*LATE_START_ACTIONS)))
         self._unregistered_peers = set(self._kill_counts)  # or about to be removed
         self._partitions: dict[int, frozenset[int]] = {}
+        self._one_way_keys: set[int] = set()  # of `_partitions`
         self._isolated_peers: set[int] = set()  # on a side with at most half of the peers
         self._keys = itertools.count(1)
         self._tasks: list[asyncio.Task] = []
@@ -138,7 +139,7 @@ class FaultInjector:
         if is_skipped:
             return
         match fault.action:
-            case "partition":
+            case "partition" | "one_way_partition":
                 await self._partition_peers(fault, peers)
             case "pause":
                 await self._pause_peers(fault, peers)
@@ -156,16 +157,14 @@ class FaultInjector:
                 await self._kill_peers(fault, peers)
 
     async def _run_sleep_cycle(self, peer: int) -> None:
-        cycle, is_joining = self._workload.sleep_cycle, peer in self._unregistered_peers
+        cycle = self._workload.sleep_cycle
         random = Random(f"{cycle.seed} {peer}")
         await self._sleep_unless_finishing(random.uniform(0, cycle.mean_awake_seconds))
         while self._round_number < self._workload.round_count and not self._finishing.is_set():
             action = "pause" if random.random() < SLEEP_PAUSE_SHARE else "kill"
             seconds = random.uniform(0, 2 * cycle.mean_asleep_seconds)
             fault = Fault(self._round_number, action, duration_seconds=seconds)
-            # A join is withdrawn if its process stops, so a joining peer stays awake.
-            if not (is_joining and peer in self._unregistered_peers):
-                await (self._pause_peers if action == "pause" else self._kill_peers)(fault, [peer])
+            await (self._pause_peers if action == "pause" else self._kill_peers)(fault, [peer])
             await self._sleep_unless_finishing(random.uniform(0, 2 * cycle.mean_awake_seconds))
 
     async def _wait_for_end(self, fault: Fault) -> bool:
@@ -182,27 +181,39 @@ class FaultInjector:
         key, everyone = next(self._keys), self._processes.peers.keys()
         sides = set(peers), everyone - peers
         cut_peers = set().union(*(side for side in sides if 2 * len(side) <= len(everyone)))
+        kind = "cut_off"
+        if fault.action == "one_way_partition":
+            kind, cut_peers = "muted", cut_peers.intersection(peers)
+            self._one_way_keys.add(key)
         self._partitions[key] = frozenset(peers)
         self._apply_partitions()
-        self._recorder.mark_fault("begin", "cut_off", cut_peers, key)
+        self._recorder.mark_fault("begin", kind, cut_peers, key)
         if await self._wait_for_end(fault):
-            self._recorder.mark_fault("end", "cut_off", cut_peers, key)
+            self._recorder.mark_fault("end", kind, cut_peers, key)
             del self._partitions[key]
             self._apply_partitions()
             self._report_recovery(fault, peers)
 
     def _apply_partitions(self) -> None:
         assert self._network is not None
-        ids: dict[tuple[bool, ...], int] = {}
-        groups = [
-            ids.setdefault(tuple(peer in side for side in self._partitions.values()), len(ids))
-            for peer in self._processes.peers
-        ]
-        self._network.set_partition(groups)
+        keys = self._partitions.keys()
+        self._network.set_partition(self._compute_groups(keys - self._one_way_keys))
+        self._network.set_one_way_partitions(
+            [self._partitions[key] for key in keys & self._one_way_keys]
+        )
+        groups = self._compute_groups(keys)  # a connection needs both directions
         sizes, previous = Counter(groups), self._isolated_peers
         self._isolated_peers = {i for i, g in enumerate(groups) if 2 * sizes[g] <= len(groups)}
         self._recorder.mark_fault("begin", "isolated", self._isolated_peers - previous)
         self._recorder.mark_fault("end", "isolated", previous - self._isolated_peers)
+
+    def _compute_groups(self, keys: Collection[int]) -> list[int]:
+        """Return an id for each peer. Two are equal if no partition of `keys` separates them."""
+        ids: dict[tuple[bool, ...], int] = {}
+        return [
+            ids.setdefault(tuple(peer in self._partitions[key] for key in keys), len(ids))
+            for peer in self._processes.peers
+        ]
 
     async def _pause_peers(self, fault: Fault, peers: list[int]) -> None:
         key = next(self._keys)

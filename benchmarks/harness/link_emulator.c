@@ -45,9 +45,10 @@ struct peer {
     int64_t uplink_kbps, downlink_kbps, delay_ns;
     double loss_rate;
     _Atomic int64_t group;
+    _Atomic int64_t one_way_mask; /* bit i: the peer is a source of one-way partition i */
     _Atomic int64_t uplink_idle_ns, downlink_idle_ns;
     _Atomic int64_t sent_bytes, received_bytes, sent_packets, received_packets, dropped_packets;
-    int64_t padding[4];
+    int64_t padding[3];
 };
 
 struct worker_stats {
@@ -204,7 +205,8 @@ static void deliver_packet(struct worker *worker, const struct packet *packet, i
 static void process_event(struct worker *worker, struct event event) {
     struct packet *packet = event.packet;
     struct peer *receiver = packet->receiver;
-    if (packet->sender->group != receiver->group) {
+    if (packet->sender->group != receiver->group ||
+        (packet->sender->one_way_mask & ~receiver->one_way_mask)) {
         add_count(&worker->stats->partitioned_packets, 1);
     } else if (packet->passed_downlink) {
         deliver_packet(worker, packet, event.due_ns);

@@ -27,7 +27,7 @@ from benchmarks.harness.history import Run, load_history
 from benchmarks.harness.processes import PEER_NICENESS, Processes
 from benchmarks.harness.recorder import Host, Recorder, save_host
 from benchmarks.harness.sleeping.driver import FleetDriver
-from benchmarks.harness.workload import Workload
+from benchmarks.harness.workload import PARTITION_ACTIONS, Workload
 from benchmarks.workloads import WORKLOADS
 
 DEFAULT_EXECUTABLE = str(Path(sys.executable).with_name("tallynet"))
@@ -87,7 +87,7 @@ def parse_arguments(arguments: Sequence[str] | None) -> tuple[argparse.Namespace
         workload = run.load_workload()
     except ValueError as error:
         parser.error(str(error))
-    if options.hosts and (workload.list_peers("partition") or workload.fleet):
+    if options.hosts and (workload.list_peers(*PARTITION_ACTIONS) or workload.fleet):
         parser.error(
             f"workload {run.workload} has partitions, which need the emulator, not --hosts"
         )

@@ -14,6 +14,7 @@ PROBE_COUNT, CLASS_COUNT = 50_000, 32_000
 ALL_PROBES = slice(None)
 DAMAGE_ACTIONS = ("damage_rows", "damage_files")
 DISK_ACTIONS = ("wipe", "rollback", *DAMAGE_ACTIONS)  # after these, a peer may lack its own vote
+PARTITION_ACTIONS = ("partition", "one_way_partition")
 LATE_START_ACTIONS = ("join", "change_keys")  # their peers are not in the genesis
 
 Votes = NDArray[np.int32]  # by peer and probe
@@ -43,6 +44,7 @@ class Fault:
     | `replace_disks` | A `wipe` of each in turn, once the last one's status says that is safe |
     | `pause` | SIGSTOP |
     | `partition` | Packets between them and all other peers are lost; it needs the emulator |
+    | `one_way_partition` | The same, but only the packets that they send |
     | `kill_proposer`, `kill_cell_leader` | `kill` of the peer that has this role now |
     | `kill_cell` | `kill` of two thirds of the running peers of cell 0 |
     | `kill_learner` | Their training loops are killed and restarted at once |

@@ -1,5 +1,6 @@
 """Many short rounds under overlapping random faults, with learners, joins and removals."""
 
+from dataclasses import replace
 from random import Random
 
 import numpy as np
@@ -54,6 +55,7 @@ def build_soak(
 ) -> Workload:
     """Kills, pauses, partitions, wipes, rollbacks, and conflicting and invalid requests.
 
+    Each partition is repeated in a random round as a one-way partition.
     The last round has no fault, starts after `recovery_seconds`, and must count every vote.
     With `faults_per_round=0`, it is the load for faults that are injected from outside.
     With `has_damage`, damaged databases replace half of the wipes and rollbacks.
@@ -91,6 +93,11 @@ def build_soak(
 
     outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
     intermittent = frozenset(random.sample(peers, int(intermittent_share * peer_count)))
+    faults += [
+        replace(fault, action="one_way_partition", round_number=random.randint(1, round_count - 1))
+        for fault in faults
+        if fault.action == "partition"
+    ]
     if intermittent:
         recovery_seconds += 2 * asleep_seconds
         holder_count = sum(not (outbound_only[p] or p in intermittent) for p in permanent)

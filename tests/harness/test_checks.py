@@ -20,6 +20,8 @@ from benchmarks.harness.logs import find_log_errors
 from benchmarks.harness.mutations import FLEET_MUTATIONS
 from benchmarks.harness.recorder import Recorder
 from benchmarks.harness.variants import generate_variants
+from benchmarks.harness.workload import FAST_LINK, get_own_cohort
+from benchmarks.harness.workload import Fault as PlannedFault
 from tests.harness.histories import (
     FINAL_TIME,
     NO_PERMISSION,
@@ -243,6 +245,32 @@ def test_counted_vote_is_never_refused_and_unknown_only_after_a_wipe(is_wiped, c
     )
     is_allowed = is_wiped and code == "vote_unknown"
     assert ("counted_vote_refused" not in find_rules(history)) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("is_intermittent", "start_time", "status_fields", "is_allowed"),
+    [
+        (True, FINAL_TIME - 2, {}, True),
+        (False, FINAL_TIME - 2, {}, False),
+        (True, 1, {}, False),
+        (True, FINAL_TIME - 2, {"state": "catching_up"}, False),
+        (True, FINAL_TIME - 2, {"height": 4}, False),
+    ],
+)
+def test_only_a_phone_that_has_slept_may_join_with_the_last_decision(
+    is_intermittent, start_time, status_fields, is_allowed
+) -> None:
+    history = edit_workload(
+        build_history(),
+        links=[FAST_LINK] * 6,
+        cohorts=list(map(get_own_cohort, range(6))),
+        faults=[PlannedFault(1, "join", [5])],
+        intermittent_peers=frozenset([5] if is_intermittent else []),
+    )
+    history.records[1]["proposed_time"] = FINAL_TIME - 1
+    events = Fault("down", 5, 0, start_time), build_status(5, 28, 2, **status_fields)
+    rules = find_rules(add_events(*events, history=history))
+    assert ("membership_change_missing" not in rules) == is_allowed
 
 
 def test_vote_of_aborted_attempt_may_be_missing() -> None:

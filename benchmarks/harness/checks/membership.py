@@ -8,6 +8,7 @@ from benchmarks.harness.history import History
 from benchmarks.harness.variants import extend_chain
 
 REMOVAL_REASON = "this peer was removed from the network"
+JOIN_SECONDS = 10.0  # a decision must register a device that has run for this long before it
 
 
 def check_membership(history: History) -> Violations:
@@ -34,12 +35,38 @@ def check_changes(history: History) -> Violations:
     expected_peers = history.first_peers.union(history.workload.list_peers("join"))
     expected_peers.difference_update(leaving_peers)
     for peer in expected_peers ^ history.get_registered_peers(max(history.records, default=0)):
-        yield "membership_change_missing", f"peer {peer}"
+        if not _is_late_join_due_to_sleep(history, peer):
+            yield "membership_change_missing", f"peer {peer}"
     last_statuses = {status.peer: status for status in history.select_replies("status")}
     for peer in last_statuses.keys() & leaving_peers:
         body = last_statuses[peer].body
         if (body["state"], body["progress"]["reason"]) != ("catching_up", REMOVAL_REASON):
             yield "removal_not_reported", last_statuses[peer].describe_request()
+
+
+def _is_late_join_due_to_sleep(history: History, peer: int) -> bool:
+    """Return whether the last decision has registered `peer`, which slept at all earlier ones.
+
+    A decision registers only running devices, and no record shows the effect of the last one.
+    """
+    workload = history.workload
+    if peer not in workload.intermittent_peers.intersection(workload.list_peers("join")):
+        return False
+    if not history.records:
+        return False
+    *earlier_rounds, last_round = sorted(history.records)
+    for number in earlier_rounds:
+        start = history.records[number]["proposed_time"] - JOIN_SECONDS
+        faults = history.list_faults(start, history.final_times[number])
+        if not any(f.peer == peer and f.kind in ("down", "paused") for f in faults):
+            return False
+    next_height = history.records[last_round]["height"] + 1
+    return any(
+        status.peer == peer
+        and status.body["state"] == "ready"
+        and status.body["height"] <= next_height
+        for status in history.select_replies("status")
+    )
 
 
 def check_learners(history: History) -> Violations:
