@@ -18,6 +18,7 @@ from tests.cluster.support import (
     read_state,
     run_command,
     run_rounds_until,
+    submit_votes,
     wait_until,
 )
 
@@ -210,6 +211,22 @@ def test_output_cannot_replace_an_existing_file_of_the_cluster(cluster):
     assert "belongs to the cluster" in output
 
 
+def run_round_unless_registered(clients, expected_count):
+    """Return whether `expected_count` peers are registered, after one round or during it.
+
+    An abort can register a device, and the open round then waits for that device's vote.
+    """
+    round_number = clients[0].get_status().last_final_round + 1
+    submit_votes(clients, round_number)
+
+    def has_ended():
+        status = clients[0].get_status()
+        return status.last_final_round >= round_number or status.registered_count == expected_count
+
+    wait_until(has_ended)
+    return clients[0].get_status().registered_count == expected_count
+
+
 @pytest.mark.parametrize("options", [(), ("--outbound-only",)])
 def test_device_joins_a_running_cluster(create_running_cluster, free_ports, tmp_path, options):
     cluster = create_running_cluster(3)
@@ -221,7 +238,7 @@ def test_device_joins_a_running_cluster(create_running_cluster, free_ports, tmp_
         try:
             device = Client.from_peer_directory(tmp_path)
             wait_until(lambda: read_state(device))
-            run_rounds_until(clients, lambda status: status.registered_count == 4)
+            wait_until(lambda: run_round_unless_registered(clients, 4))
             wait_until(lambda: read_state(device) == "ready")
             record = run_rounds_until(clients | {3: device}, lambda status: True)
             assert (record.participants, record.registered_count) == ([0, 1, 2, 3], 4)
