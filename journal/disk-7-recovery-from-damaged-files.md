@@ -21,3 +21,8 @@ The step needs the operator key.
 ## Test
 
 `test_network_that_has_lost_most_disks_continues_from_the_last_one[damaged]` and `test_interrupted_repair_keeps_a_database_and_its_wal_together`.
+
+## Reproduction
+
+The script followed the manual's old procedure, which still has no effect. It now runs `cluster recover`, and also requires a
+new round and the same labels of round 1.

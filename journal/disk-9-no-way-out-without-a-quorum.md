@@ -34,3 +34,8 @@ A recovery can decide rounds again. It says so, and needs `--after-round`.
 ## Test
 
 `tests/operations/test_restores.py`, `test_lost_servers.py` and `tests/runtime/test_recovery_route.py`.
+
+## Reproduction
+
+The script had no step of the operator, and now runs `cluster recover` if the peers are not ready after 40 s. Two variants then
+pass; that with one server still fails, for the tally above. `test_labels_and_tally_survive_two_of_three_disks` runs the first.

@@ -30,3 +30,5 @@ It failed twice under load, and the output was not kept. It did not fail again i
 core, nor in 80 runs with a peer stopped for up to 2.8 s every 2 s. So the cause is unknown. By reading, it needs the test or the
 device to stall for seconds: a cell waits only 2 s for an outbound-only voter that has not dialled its leader, and an idle
 gap of 6 s lets an abort register the device, after which the round waits for its vote.
+
+The second race is [confirmed and removed](weakened-checks.md#8-the-join-test).

@@ -17,3 +17,6 @@ the proposer, or that returns with an empty disk, while the other holders keep r
 
 **Tests.** `tests/simulation/test_resumption.py`. The last phase of every seed (`simulation/offline_voters.py`) has always-on
 peers that do not vote, and restarts them.
+
+**Reproduction.** The script left its phones stopped, so since min-1 the decided round waited for their confirmations. It now starts them
+once the cause is `waiting_for_confirmations`, within the same time limit; an earlier start would hide the bug.

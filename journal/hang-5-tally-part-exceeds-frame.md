@@ -28,3 +28,7 @@ with the default task was not run. The tally timeout does not grow with the tran
 
 **Tests.** `tests/simulation/test_large_messages.py`. The simulator now enforces the frame limit. A first version of its seed test had pages of
 16 entries, so a read took over 600 round trips and missed the seed's limit while it was still advancing.
+
+**Reproduction.** Both scripts left their phones stopped, so since min-1 no round became final; they now start a majority once it is decided.
+In the script of the stalled round, the limit of 110 s now ends at the decision, and the confirmations get another 110 s: they took 72 s, since a
+server paces 3 MB of labels at the default 1 Mbit/s.

@@ -11,7 +11,7 @@ checker. Neither could run 40,000 peers.
 
 - **One driver for a host's share of the peers.** One machine is the case of one host, with the link emulator. Hosts exchange
   nothing: a round starts when the host's peers have the previous labels, and not before its time on a schedule. The soak became
-  a workload. It lost its one-way partitions, which the emulator lacks and the simulator has.
+  a workload. It lost its one-way partitions, which the emulator lacked; they are [back](weakened-checks.md).
 - **Votes are a pure function of round, peers and probes**, so the checker can generate any part again. Above 2,200 peers it counts
   only the tally rows that were read. Rejected: each host records a partial tally (about 60 MB at 40,000 peers, calculated), or
   a linear fingerprint of each vote (small, but a second mechanism beside the full count).

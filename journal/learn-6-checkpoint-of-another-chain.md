@@ -12,3 +12,5 @@
   finality is checked.
 - **Test:** `test_checkpoint_of_rounds_that_were_decided_again_is_refused` and the three after it in
   `tests/learning/test_loop_recovery.py`.
+- **Reproduction:** The script's restore now stops the network (disk-1), so it runs `cluster recover` before round 2 is
+  decided again, as does `tests/operations/test_recovered_forks.py`.

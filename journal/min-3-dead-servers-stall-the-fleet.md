@@ -20,3 +20,8 @@ The network waits for the operator.
 ## Test
 
 `test_running_majority_continues_once_the_operator_names_the_dead_servers`.
+
+## Reproduction
+
+The script submitted a removal, which needs the lost quorum, and now runs `cluster recover --lost` in its place, as does
+`test_vote_from_before_the_loss_of_the_servers_counts_after_the_recovery`.

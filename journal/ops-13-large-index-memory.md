@@ -25,3 +25,8 @@ A larger capacity needs several keys, which together still cost that memory.
 ## Attempts and wrong guesses
 
 Dense arrays would need a mapping from index to position throughout the placement, which is part of the disk format.
+
+## Reproduction
+
+The script's capacity of 1,000,000 is now refused, so it uses the largest that is accepted. A peer then grows by 8 MiB, against
+the same limit of 30; the script does not cover several keys.

@@ -21,3 +21,8 @@ Three more requests for each peer.
 ## Test
 
 `tests/cli/test_command_effects.py`: `test_audit_fails_for_a_fork_on_a_peer_that_is_not_ready`.
+
+## Reproduction
+
+The script forked the network by a restore, which now stops it (disk-1). It now restores and recovers all five peers, and then
+gives one its disk with the first result, as does `tests/operations/test_recovered_forks.py`.

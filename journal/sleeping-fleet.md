@@ -47,8 +47,8 @@ A first run of 240 s with 200 peers passed with 2 of 3 rounds; the ideal server'
 | 50 | 5 | 80% | 5; 120 | 18 faults | pass; 3 aborts, and all 60 acknowledged votes carried over, 18 of them with the voter offline |
 
 The missing join was a fault of the workload. The joining phone ran for under 5 s before the last round opened, in two pieces, and a join is withdrawn
-when its process stops. It was registered by the last decision, which no record shows. A joining peer now stays awake until it is ready, so these
-runs no longer put one to sleep during its join; they still kill it with `kill_all`.
+when its process stops. It was registered by the last decision, which no record shows. In the later runs of the table, a joining peer stayed awake until it was
+ready; it now [sleeps again](weakened-checks.md).
 
 The checker first skipped the quorum of online peers for a sleeping fleet, and would have reported any result behind a cut. Now a decision needs 60%
 of the always-on peers on one side. A minority that has them may count votes from before the cut, and its own.

@@ -20,3 +20,6 @@ The harness no longer excuses a refusal of a counted vote after an expiry and a 
 
 **Tests.** `test_second_vector_is_refused_in_the_open_round_after_a_lost_disk`, `test_restarted_voter_refuses_another_vector_after_an_abort` and
 `test_vote_whose_holders_are_all_gone_gets_a_definite_answer` in `tests/simulation/test_repeated_votes.py`.
+
+**Reproduction.** The script gave `membership submit` 30 s, but that command now waits for the decision, and a round with a vote is aborted
+only after 60 s. It now gets the 100 s that the script allowed for the abort. `test_voter_that_restarts_after_an_abort_refuses_another_vector` has the same steps.

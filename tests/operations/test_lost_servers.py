@@ -10,7 +10,7 @@ from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import build_loopback_roster
 from tallynet.protocol.genesis import Settings
-from tests.cluster.support import CLASS_COUNT, PROBE_COUNT, wait_until
+from tests.cluster.support import CLASS_COUNT, HANG_TIMEOUT_SECONDS, PROBE_COUNT, wait_until
 from tests.operations.test_restores import Network
 
 
@@ -44,6 +44,33 @@ def test_running_majority_continues_once_the_operator_names_the_dead_servers(sta
     network.stop_peers([1, 2])
     network.recover(0, "--after-round=1", "--lost=1", "--lost=2")
     network.run_round([0, 3, 4, 5, 6], 2, 2)
+
+
+def test_vote_from_before_the_loss_of_the_servers_counts_after_the_recovery(start_fleet):
+    network, running = start_fleet(5, 10), [0, 1, 5, 6, 7, 8, 9]
+    network.clients[9].submit_vote(2, [2] * PROBE_COUNT, HANG_TIMEOUT_SECONDS)
+    network.stop_peers([2, 3, 4])
+    network.recover(0, "--after-round=1", "--lost=2", "--lost=3", "--lost=4")
+    network.run_round(running, 2, 2)
+    assert 9 in network.clients[0].get_record(2).participants
+
+
+def test_labels_and_tally_survive_two_of_three_disks(start_fleet):
+    network = start_fleet(3, 10)
+    wait_until(lambda: network.clients[2].get_status().first_missing_round is None)
+    network.stop_peers([0, 1])
+    for index in (0, 1):
+        shutil.rmtree(network.get_path(index) / "state")
+    network.start_peers([0, 1], is_ready=False)
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+
+    network.recover(0, "--after-round=1")
+
+    network.run_round(range(10), 2, 2)
+    assert network.read_label(0, 1) == 1
+    voter_count = len(network.clients[9].get_record(1).participants)
+    tally = network.clients[9].get_tally(1, timeout=HANG_TIMEOUT_SECONDS)
+    assert tally.counts.sum() == voter_count * PROBE_COUNT
 
 
 def recover_only_server(start_fleet):

@@ -145,6 +145,19 @@ def test_restarted_voter_refuses_another_vector_after_an_abort():
     assert poll_vote(simulation, voter, THIRD) is VoteState.ALREADY_VOTED
 
 
+def test_voter_that_restarts_after_an_abort_refuses_another_vector():
+    simulation, voter = start_with_voter()
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    join_peers(simulation, 1)  # it aborts the attempt
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    simulation.stop_peers([voter])
+    start_peers(simulation, [voter])
+
+    assert get_status(simulation, voter).attempt == 2
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+
 def test_acknowledgement_survives_a_stop_and_the_loss_of_every_other_copy():
     simulation, voter = start_with_voter(retained_round_count=1)
     others = [peer for peer in PEERS if peer != voter]

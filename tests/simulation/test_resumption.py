@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.consensus.messages import Accept
+from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.messages.reports import CellReport, CloseRequest
 from tallynet.simulation.scenario import build_member
@@ -11,9 +12,11 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
+    run_round,
     start_network,
     start_peers,
 )
+from tests.simulation.test_damage import destroy_rows
 
 PHONE_COUNT = 12
 
@@ -77,3 +80,24 @@ def test_round_becomes_final_after_both_backups_have_yielded_their_roles():
     simulation.network.lost_types = set()
 
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == len(phones)
+
+
+def test_only_server_loads_a_decision_behind_the_gap_that_no_phone_has():
+    simulation, phones = start_fleet(1, 2), [1, 2]
+    for _ in range(11):
+        run_round(simulation, range(3))
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    admit_votes(simulation, [0])
+    simulation.wait_until(
+        lambda: get_status(simulation, 0).cause == "waiting_for_confirmations",
+        TIMEOUT_SECONDS,
+        "the decision of round 12",
+    )
+    simulation.scheduler.advance_time(3)  # for its fsync
+    destroy_rows(simulation, 0, Key(Table.DECISION, 3))
+
+    start_peers(simulation, range(3))
+
+    assert len(simulation.wait_for_round(12, TIMEOUT_SECONDS).counted) == 3
+    assert run_round(simulation, range(3)).decision.round_number == 13

@@ -1,0 +1,49 @@
+# Checks that had been weakened
+
+## Found
+
+A review of the project's history, by a model, listed nine checks that had been relaxed after a failure, or that excused a bug.
+
+## State
+
+| | what was weakened | state |
+| --- | --- | --- |
+| 1 | The harness accepted a minority's result | Restored (min-1): `check_partitions` has no exception. |
+| 2 | It excused a 409 for a counted vote | Restored (vote-8). Only `vote_unknown` is allowed, and not for a vote that was acknowledged with the same disk. |
+| 3 | The simulator required no progress under partial or one-way links, had no MTU black hole, and its always-on peers always voted | Restored: `partial_links.py`, `offline_voters.py`. **Not restored:** the core still grows until `FaultBounds.can_decide` holds. That is the documented quorum with restarted and wiped peers, so no seed shows disk-8. |
+| 4 | It excused lost tallies, and read only 3 rounds | Restored: `RetentionChecker` requires every retained tally, unless a lost disk or a confirmed loss has destroyed it. |
+| 5 | 80 wiped peers became 72 | In part (ret-10). The failing loss of 80 runs again, in a test of the placement. Of 1,000 random losses of 80, which is above 30%, 20 may fail; of 72, none. |
+| | Cells of under 3 holders were left out | Restored (ret-11). |
+| | `carry_over` aborted by a join | Restored as `carry_over_lost_cell` (vote-1). |
+| | A peer that reaches one other excused two voters | Restored (hang-4): only that peer may be missing. |
+| | The soak's joining phone stayed awake, and it had no one-way partitions | Restored, with one rule replaced; see below. |
+| 6 | Dropped seeds, longer round limits, the trace of seed 3, the bound on a divergence | Restored in `test_seeds.py` and `test_divergence.py`. A seed with sleep also runs without it, under the short limits. |
+| 7 | Limits of four tests | Three are restored; in two of them a vote may be late if the round has waited its whole straggler timeout. `run_rounds_until` keeps 120 s, since a number of rounds measures the machine; `test_join_takes_effect_within_fifty_rounds_without_a_pause` has the old limit in virtual time. |
+| 8 | `test_device_joins_a_running_cluster` failed under load | A race of the test is reproduced and removed; see below. |
+| 9 | No real-process check of `first_missing_round`, the participation target or `cause` | Added: `tests/runtime/test_missing_round.py`, `test_stall_causes.py` and `tests/operations/test_fleet_causes.py`. The brief cause `deciding` has none. |
+
+## 5: the soak
+
+The emulator now has one-way partitions. The soak repeats each of its partitions as one, so a seed keeps all its earlier faults.
+
+With a sleeping joiner, `soak --peers 40 --rounds 12 --set intermittent_share=0.7` failed as before, with `membership_change_missing`. The phone
+had run for at most 9 s at a time, and at no decision but the last. That one registered it, but a record shows only the peers of its own round.
+A decision registers only running devices, because an absent one raises the quorum, so the rule was wrong.
+
+The rule now accepts a join by the last decision, but only from an intermittent peer that slept at every earlier decision or in the 10 s
+before it. The failed history passes with it. `test_only_a_phone_that_has_slept_may_join_with_the_last_decision` breaks each condition.
+
+Five further runs of the soak passed, with 10 to 40 peers; three had sleeping joiners.
+
+## 8: the join test
+
+Load alone did not make it fail: 144 runs passed, with twelve at a time on one core. With the same load and a stall of 12 s after the device's start,
+2 of 12 runs failed with `round_closed`. An abort had registered the device, so the round waited for its vote, while the test waited for the round.
+Both timeouts are 120 s, and if the test's expired first, the device then voted in a round that was closing.
+
+The test now stops waiting once the device is registered, and has the same assertions. With that load and stall, 12 of 12 runs passed.
+The output of the first two failures was not kept, so it is not proven that they had this cause.
+
+## Wrong guess
+
+A first test expected `isolated` from the last running server. Only a peer that accepts no connections reports that, as `test_fleet_api.py` checks.
