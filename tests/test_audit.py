@@ -1,5 +1,6 @@
 """Each check of `tallynet audit` passes on a real round, and fails on an altered copy of it."""
 
+import copy
 import dataclasses
 import hashlib
 
@@ -8,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.audit import MismatchError, audit_round
-from tallynet.client import Client, ExpiredError
+from tallynet.client import Client, ExpiredError, UnavailableError
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.consensus.peer_set import PeerSet
@@ -128,6 +129,19 @@ def test_real_round_passes_every_check(run_audit):
     checks = ["agreement", "hash chain", "acknowledgement", "tally", "labels", "votes"]
     assert [line.partition(":")[0] for line in lines] == [*checks, "Round 2 has no mismatch."]
     assert "3 of 4 peers answered" in lines[0]
+
+
+@pytest.mark.parametrize(("cause", "cut_off_count"), [("waiting_for_votes", 2), ("no_quorum", 4)])
+def test_tally_is_read_through_a_peer_that_is_not_cut_off(peer, cause, cut_off_count):
+    def refuse_tally(*arguments, **options):
+        raise UnavailableError(503, "unavailable", "too few peers have answered")
+
+    cut_off, results = copy.copy(peer), []
+    cut_off.get_tally, cut_off.status = refuse_tally, replace(peer.status, cause=cause)
+    audit_round([*[cut_off] * cut_off_count, peer], ROUND, report_result=results.append)
+    assert results[-1].startswith("labels:")
+    with pytest.raises(UnavailableError):
+        audit_round([cut_off] * 2, ROUND)
 
 
 def test_one_peer_directory_is_enough(finished_round):

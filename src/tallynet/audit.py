@@ -1,8 +1,9 @@
 """Verify a final round from outside, through the HTTP API of one or more peers."""
 
+import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from tallynet.client import (
     PeerUnreachableError,
     PermissionRequiredError,
     UnauthorizedError,
+    UnavailableError,
     load_vote,
 )
 from tallynet.errors import OperatorError
@@ -35,6 +37,7 @@ from tallynet.tally.labels import elect_labels
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
 
 QUERY_THREAD_COUNT = 16
+READER_COUNT = 3  # the peers that are asked for the tally in turn, each until the timeout
 VOTES_PER_BATCH = 256  # bounds the memory for vote files
 
 
@@ -64,9 +67,9 @@ def audit_round(
 
     `vote_directory` holds `INDEX.npy` for each participant. A peer that does not serve the final
     round within `timeout` seconds is counted but not compared. If a label needs several votes,
-    the tally is read through the first peer for which `get_permission` has the operator's.
+    the tally is read through a peer for which `get_permission` has the operator's.
     """
-    _check_chain_heads(clients)
+    statuses = _check_chain_heads(clients)
     answers = _collect_answers(clients, round_number, timeout)
     client, record, _ = answers[0]
     _check_agreement(answers)
@@ -82,14 +85,16 @@ def audit_round(
     for acknowledgement in acknowledgements:
         result = _check_acknowledgement(acknowledgement, record, vote_directory, genesis.settings)
         report_result(f"acknowledgement: {result}")
-    permission = None
+    cut_off = {item for item in statuses if statuses[item].cause in ("isolated", "no_quorum")}
+    readers: list[tuple[Client, str | None]] = [(item.client, None) for item in answers]
+    readers.sort(key=lambda reader: reader[0] in cut_off)
     if genesis.settings.minimum_label_votes > 1:
-        readers = ((item.client, get_permission(item.client.get_status().peer)) for item in answers)
-        client, permission = next((item for item in readers if item[1]), (client, None))
+        permits = ((reader, get_permission(reader.get_status().peer)) for reader, _ in readers)
+        readers = list(islice(filter(lambda item: item[1], permits), READER_COUNT)) or readers
     try:
-        tally = client.get_tally(round_number, timeout=timeout, permission=permission)
+        tally = _read_tally(readers[:READER_COUNT], round_number, timeout)
     except (ExpiredError, PermissionRequiredError) as error:
-        if vote_directory is not None or (permission and not isinstance(error, ExpiredError)):
+        if vote_directory is not None or (readers[0][1] and not isinstance(error, ExpiredError)):
             raise
         report_result(f"tally: not checked: {error}")
         return
@@ -102,10 +107,22 @@ def audit_round(
         report_result(f"votes: the tally is the sum of {len(record.participants)} vote files")
 
 
-def _check_chain_heads(clients: Sequence[Client]) -> None:
+def _read_tally(
+    readers: Sequence[tuple[Client, str | None]], round_number: int, timeout: float
+) -> Tally:
+    """A peer that is cut off has the round's record, but may reach too few of its holders."""
+    for client, permission in readers[:-1]:
+        with contextlib.suppress(CatchingUpError, PeerUnreachableError, UnavailableError):
+            return client.get_tally(round_number, timeout=timeout, permission=permission)
+    client, permission = readers[-1]
+    return client.get_tally(round_number, timeout=timeout, permission=permission)
+
+
+def _check_chain_heads(clients: Sequence[Client]) -> dict[Client, PeerStatus]:
     """A peer that is not ready serves no round, but may have another result for one.
 
     Each decision has the hash of its predecessor, so one comparison covers a peer's whole chain.
+    Return the status of each peer that has answered.
     """
 
     def read_head(client: Client) -> tuple[Client, PeerStatus, bytes] | None:
@@ -133,6 +150,7 @@ def _check_chain_heads(clients: Sequence[Client]) -> None:
                 f"peer {status.peer} reports that peer {status.conflicting_peers[0]} has diverged "
                 "from its chain of decisions",
             )
+    return {client: status for client, status, _ in heads}
 
 
 def _collect_answers(clients: Sequence[Client], round_number: int, timeout: float) -> list[_Answer]:

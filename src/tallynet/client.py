@@ -172,6 +172,7 @@ class Client:
         if not _convert_seconds("response_timeout", response_timeout) >= 0:
             raise ClientError(f"response_timeout is {response_timeout!r}; expected at least 0")
         self.api_url = api_url
+        self.is_peer_intermittent = False  # as far as is known without a status
         self._port = port
         self._api_token = api_token
         self._response_timeout = response_timeout
@@ -185,7 +186,9 @@ class Client:
             config = load_peer_config(Path(path))
         except (OperatorError, OSError) as error:
             raise ClientError(str(error)) from error
-        return cls(format_api_url(config.api_port), config.api_token, response_timeout)
+        client = cls(format_api_url(config.api_port), config.api_token, response_timeout)
+        client.is_peer_intermittent = config.member.is_intermittent
+        return client
 
     def get_status(self) -> PeerStatus:
         return self._fetch_result("/v1/status", msgspec.json.Decoder(PeerStatus).decode)

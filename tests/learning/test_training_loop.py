@@ -18,6 +18,7 @@ from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tallynet.learning.training_loop import LearnerError
 from tallynet.protocol.interface import RoundRecord
 from tallynet.protocol.records.progress import Progress
+from tests.cli.test_intermittent import create_network
 
 TASK = Task(np.arange(20), class_count=20, probe_count=2, rotation_count=2)
 ARCHITECTURE = Architecture("model", row_count=1, row_width=1, initial_digest="a")
@@ -307,6 +308,19 @@ def test_default_timeout_outlasts_a_round_of_hours(
     loop = TrainingLoop(learner, TASK, peer, checkpoint_path, timeout_seconds=timeout_seconds)
     with pytest.raises(OperatorError, match=f"no labels after {expected_seconds} s"):
         loop.run_round()
+
+
+@pytest.mark.parametrize(("index", "expected_seconds"), [(0, 3_600), (3, 604_800)])
+def test_default_timeout_outlasts_the_sleep_of_a_peer_before_its_first_status(
+    tmp_path, free_ports, monkeypatch, index, expected_seconds
+):
+    create_network(tmp_path, free_ports, always_on_count=3, peer_count=4)
+    client = api.Client.from_peer_directory(tmp_path / f"network/peers/{index:04}")
+    times = itertools.count(step=86_400)
+    clock = SimpleNamespace(monotonic=lambda: next(times), sleep=lambda _: None)
+    monkeypatch.setattr(training_loop, "time", clock)
+    with pytest.raises(OperatorError, match=f"no status after {expected_seconds} s"):
+        TrainingLoop(RecordingLearner(), TASK, client, tmp_path / "model.npz")
 
 
 def test_loop_waits_for_its_peer_to_start(checkpoint_path):

@@ -1,5 +1,6 @@
 """Gaps and foreign rows in the stored chain, and the ids of a removed device's votes."""
 
+import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
@@ -33,6 +34,16 @@ def test_peer_fetches_its_last_labels_from_suspected_peers_that_are_behind_it():
         simulation.nodes[peer].start_process()
         simulation.scheduler.advance_time(3)
     simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS)
+    assert run_round(simulation, range(3)).decision.round_number == 7
+
+
+@pytest.mark.parametrize("lost_rounds", [(3, 4), (1,), (5, 6)])
+def test_peer_fetches_several_bases_from_peers_that_cannot_decode_them(lost_rounds):
+    simulation = start_with_rounds(3, 6)
+    destroy_rows(simulation, 0, *(Key(Table.LABELS, number) for number in lost_rounds))
+    for peer in (1, 2):
+        destroy_rows(simulation, peer, Key(Table.DECISION, 2))
+    start_peers(simulation, range(3))
     assert run_round(simulation, range(3)).decision.round_number == 7
 
 

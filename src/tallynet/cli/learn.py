@@ -32,7 +32,7 @@ from tallynet.learning.keyboard import task as keyboard_task
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
 from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.keyboard.tokens import MINIMUM_HELD_OUT_TEXT_COUNT
+from tallynet.learning.keyboard.tokens import HELD_OUT_DIVISOR, MINIMUM_HELD_OUT_TEXT_COUNT
 from tallynet.learning.learner import State
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
@@ -327,7 +327,8 @@ def evaluate_model(
             f"{test_path} has no words"
             if test_path
             else f"{text_path} has too little text to hold some out; "
-            f"expected {MINIMUM_HELD_OUT_TEXT_COUNT} words, or --test"
+            f"expected {MINIMUM_HELD_OUT_TEXT_COUNT} words, of which the newest "
+            f"{MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR} were not voted, or --test"
         )
     rows = {"no network": baseline}
     if checkpoint_path:

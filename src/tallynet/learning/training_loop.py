@@ -112,9 +112,9 @@ class TrainingLoop:
         self._client = client
         self._checkpoint_path = Path(checkpoint_path).resolve()
         self._has_default_timeout = timeout_seconds is None
-        self._timeout_seconds = (
-            DEFAULT_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds
-        )
+        is_long = isinstance(client, api.Client) and client.is_peer_intermittent
+        default_seconds = LONG_ROUND_TIMEOUT_SECONDS if is_long else DEFAULT_TIMEOUT_SECONDS
+        self._timeout_seconds = default_seconds if timeout_seconds is None else timeout_seconds
         self._report_acknowledgement = report_acknowledgement
         self._prepare_vote = prepare_vote
         self._vote: _Vote | None = None

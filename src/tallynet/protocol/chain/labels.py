@@ -116,6 +116,8 @@ class LabelStore:
 
     def fetch_codec(self, round_number: int) -> VectorCodec | None:
         if round_number > 1 and self.fetch_labels(round_number - 1) is None:
+            if round_number > self._history.last_final_round:
+                self._demand_bases(round_number - 1)
             return None
         return self.get_codec(round_number)
 
@@ -171,7 +173,8 @@ class LabelStore:
         for round_number in range(request.round_number, request.round_number + request.round_count):
             has_previous = request.has_previous or bool(page)
             encoded = self.export_labels(round_number, has_previous)
-            if encoded is None and request.has_previous and not page:
+            needs_base = round_number > 1 and round_number % KEYFRAME_INTERVAL != 0
+            if encoded is None and (request.has_previous or not needs_base) and not page:
                 # Damage may have destroyed the row's base or decision here. The sender has both.
                 encoded = self._read_row(round_number)
             if encoded is None:
@@ -218,6 +221,15 @@ class LabelStore:
         self._fetches.demand_value(
             round_number, lambda: self._create_fetch(round_number, page_bytes)
         )
+
+    def _demand_bases(self, round_number: int) -> None:
+        """A damaged source can send a delta that it cannot decode, but only if its base is here."""
+        while missing_round := self._find_missing_row(round_number):
+            self._demand_labels(missing_round, 0)
+            is_keyframe = missing_round % KEYFRAME_INTERVAL == 0
+            if is_keyframe or self.get_silent_sources(missing_round) is None:
+                return
+            round_number = missing_round - 1
 
     def _create_fetch(self, round_number: int, page_bytes: int) -> Fetch:
         return Fetch(
