@@ -51,11 +51,13 @@ from tallynet.protocol.messages.reports import (
     RouteRefused,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.margins import find_required_servers, lacks_margin
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
@@ -67,6 +69,7 @@ from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
+from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.voter.outbound_connections import OutboundConnections
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
@@ -114,6 +117,7 @@ class Attempt:
         self._heartbeats = heartbeats
         self._finality = finality
         self._needs_confirmations = history.needs_confirmations
+        self._first_retained_round = history.first_retained_round
         height = history.height
         store, height_state = height_states.get_store(height), height_states.get_state(height)
         assert height_state is not None  # a peer enters a height only with the last final labels
@@ -172,6 +176,7 @@ class Attempt:
         )
         evidence_reporter = EvidenceReporter(environment, disk, epoch, freshness, height_states)
         self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)
+        self._aborted_logs = AbortedLogs(self._index, disk, history, freshness)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
             environment, detector, epoch, router, self.relay.has_proposal
@@ -204,6 +209,7 @@ class Attempt:
             self.relay,
             router,
             PendingChanges(environment, history),
+            ReturnedServers(environment, history),
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self._confirmations = ConfirmationExchange(
@@ -255,6 +261,14 @@ class Attempt:
         is_tallying = self.store.get_closed_set(self.cell.index) is not None
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
+    def find_missing_round(self) -> int | None:
+        """Return the first round that lacks its margin until a new layout, or the carry-over."""
+        layout = self.epoch.layout
+        if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
+            return self._first_retained_round
+        is_holder = self._index in self.cell.rule.members
+        return self.epoch.round_number if is_holder and self._is_carrying() else None
+
     def describe_disk(self) -> str:
         return self._freshness.describe_disk(self.epoch)
 
@@ -290,7 +304,8 @@ class Attempt:
             self.voter.check_timeouts()
             if self.voter.state == "none":
                 self._reminder.request_leader()
-        else:
+        # The request of a server that the layout lacks causes the poll that shows its return.
+        if not self.is_ready or self._index in find_required_servers(self.epoch.layout):
             self._send_freshness_request()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
@@ -329,11 +344,22 @@ class Attempt:
         return HandoverEvidence(
             lacking_labels,
             own if self._repair.is_taking_over else NO_PEERS,
-            own if is_carrying else NO_PEERS,
+            NO_PEERS if is_carrying else own,
             merge_ranges((number, number) for number in label_rounds),
             merge_ranges((number, number) for number in tally_rounds),
             has_blocked_votes,
             duplicates,
+            has_aborted_votes=bool(self._aborted_logs.read_voters()),
+            lacking_logs=own if self._aborted_logs.is_incomplete else NO_PEERS,
+        )
+
+    def _is_carrying(self) -> bool:
+        """The leader knows. Until a `round_status` shows that there is one, the holders answer."""
+        if self.cell_leader.is_leading:
+            return self.cell_leader.is_carrying
+        return self.round_status is None and any(
+            voter in self.cell.voters and not self.holder.is_admitted(voter)
+            for voter in self._aborted_logs.read_voters()
         )
 
     def _probe_successors(self) -> None:

@@ -201,8 +201,13 @@ class ClientRequests:
         self._membership.submit_key_orders(orders)
 
     def _find_missing_round(self) -> int | None:
-        round_number = self._repair.find_missing_round()
-        return round_number or (None if self._is_ready() else self._finality.last_final_round + 1)
+        attempt = self._get_attempt()
+        rounds = (
+            self._repair.find_missing_round(),
+            None if attempt is None else attempt.find_missing_round(),
+            None if self._is_ready() else self._finality.last_final_round + 1,
+        )
+        return min(filter(None, rounds), default=None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
         return diagnose_round(

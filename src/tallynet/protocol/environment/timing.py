@@ -197,6 +197,11 @@ class Timing:
         return 4 * self.takeover_delay_seconds
 
     @property
+    def renewal_backoff_seconds(self) -> float:
+        """How long an attempt that follows an abort lasts before a returned server ends it."""
+        return 2 * self.takeover_delay_seconds
+
+    @property
     def leader_abort_timeout_seconds(self) -> float:
         """The abort timeout for a blocked cell whose holders a backup leader may reach."""
         return 2 * self.takeover_delay_seconds

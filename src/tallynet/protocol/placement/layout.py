@@ -252,6 +252,9 @@ class Layout:
             return None
         return self.cells[self.placement.cell_indices.item(voter)]
 
+    def is_holder(self, peer: int) -> bool:
+        return (cell := self.get_cell(peer)) is not None and peer in cell.rule.members
+
     def iterate_workers(self, offset: int) -> Iterator[int]:
         """Yield peers that accept connections, starting with worker number `offset`.
 

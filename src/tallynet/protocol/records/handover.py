@@ -32,7 +32,7 @@ def format_ranges(ranges: RoundRanges) -> str:
 
 
 class HandoverEvidence(Struct, frozen=True, array_like=True):
-    """A responder that is not in one of the sets has confirmed the opposite.
+    """A responder that is not in a set of peers that lack data has confirmed that it has them.
 
     An acceptor replies after an fsync, so a confirmation is about its disk. A peer that is no
     responder has confirmed nothing.
@@ -40,13 +40,15 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
 
     lacking_labels: PeerSet = NO_PEERS  # they miss the labels of a final round
     taking_over: PeerSet = NO_PEERS  # they miss a part of their share
-    carrying_votes: PeerSet = NO_PEERS  # cell leaders that search for votes of an aborted attempt
+    settled_leaders: PeerSet = NO_PEERS  # their cells have every vote of the aborted attempts
     # What a responder cannot copy while some peer is silent.
     blocked_labels: RoundRanges = ()
     blocked_tallies: RoundRanges = ()
     has_blocked_votes: bool = False  # of the open round
     duplicate_indices: PeerSet = NO_PEERS  # a responder has refused a second key for each
     has_confirmations: bool = False  # `Finality.has_majority` of any responder
+    has_aborted_votes: bool = False  # in a responder's log of an aborted attempt of the open round
+    lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -54,12 +56,14 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
         return HandoverEvidence(
             self.lacking_labels | other.lacking_labels,
             self.taking_over | other.taking_over,
-            self.carrying_votes | other.carrying_votes,
+            self.settled_leaders | other.settled_leaders,
             merge_ranges(self.blocked_labels + other.blocked_labels),
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
             self.has_blocked_votes or other.has_blocked_votes,
             self.duplicate_indices | other.duplicate_indices,
             self.has_confirmations or other.has_confirmations,
+            self.has_aborted_votes or other.has_aborted_votes,
+            self.lacking_logs | other.lacking_logs,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
@@ -67,7 +71,8 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self,
             lacking_labels=convert_set(self.lacking_labels),
             taking_over=convert_set(self.taking_over),
-            carrying_votes=convert_set(self.carrying_votes),
+            settled_leaders=convert_set(self.settled_leaders),
+            lacking_logs=convert_set(self.lacking_logs),
         )
 
 

@@ -118,11 +118,20 @@ class CellLeader:
         progress_time = max(self._tracker.progress_time, self._voting_time)
         return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
 
+    @property
+    def is_carrying(self) -> bool:
+        """Whether a vote of an aborted attempt is expected. A failed search expects none."""
+        admissions, is_closed = self._get_committed()
+        return not is_closed and self._migrations.is_pending(admissions)
+
     def get_carry_state(self) -> tuple[bool, bool]:
-        """Return whether votes remain to be carried over, and whether a silent holder hides any."""
+        """Return whether votes remain to be carried over, and whether a silent holder hides any.
+
+        A peer that does not lead has not searched, so any vote may remain.
+        """
         admissions, is_closed = self._get_committed()
         if is_closed or not self.is_leading:
-            return False, False
+            return not is_closed, False
         voters = self._migrations.list_unsettled_voters(admissions)
         return bool(voters), any(map(self._migrations.may_hide_vote, voters))
 
@@ -134,6 +143,8 @@ class CellLeader:
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.vote_id is None:
             self._take_role()
+            if self._last_progress is not None:
+                self._outbox.send_message(sender, self._last_progress)
             return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
@@ -400,9 +411,7 @@ class CellLeader:
         unreachable = self._presence.report_unreachable_voters()
         # Announced votes are not waited for here: a draining cell waits for them by itself.
         missing = NO_PEERS if is_closed else self._find_unannounced_voters(admissions)
-        is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or (
-            not is_closed and self._migrations.is_pending(admissions)
-        )
+        is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or self.is_carrying
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = not is_closed and self._is_voting and self._log.is_blocked
         submitted = [*self._tracker.announced, *self._claims] if is_blocked else []

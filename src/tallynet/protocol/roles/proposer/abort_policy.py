@@ -8,6 +8,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState
@@ -24,6 +25,7 @@ class AbortPolicy:
         supervisor: Supervisor,
         changes: PendingChanges,
         prover: FreshnessProver,
+        returned: ReturnedServers,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -32,6 +34,7 @@ class AbortPolicy:
         self._supervisor = supervisor
         self._changes = changes
         self._prover = prover
+        self._returned = returned
         # Since when polls have found a quorum, of about this size, while there was cause to end
         # the attempt without a result.
         self._stable_time = math.inf
@@ -50,6 +53,7 @@ class AbortPolicy:
             or self.is_waiting
             or bool(self._changes)
             or self._prover.has_untolerated_peers
+            or self._returned.is_renewal_due
             or self._supervisor.losses.needs_poll
             or self._supervisor.find_abort_cause() is not None
         )
@@ -95,6 +99,9 @@ class AbortPolicy:
             return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {wiped_count}"
         if self._supervisor.has_enough_votes:
             return None
+        if self._returned.is_renewal_due:
+            count = len(self._returned.peers)
+            return Mark.ABORTED_FOR_RENEWAL, f"servers that have returned without a share: {count}"
         delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None

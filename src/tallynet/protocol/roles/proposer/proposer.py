@@ -42,6 +42,7 @@ from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
+from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
@@ -66,6 +67,7 @@ class Proposer:
         relay: Relay,
         router: Router,
         changes: PendingChanges,
+        returned: ReturnedServers,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -78,11 +80,12 @@ class Proposer:
         self._relay = relay
         self._child_level = router.top_level - 1
         self._changes = changes
+        self._returned = returned
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
         self._policy = AbortPolicy(
-            environment, self._epoch, self.supervisor, self._changes, self._prover
+            environment, self._epoch, self.supervisor, self._changes, self._prover, returned
         )
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
@@ -139,7 +142,8 @@ class Proposer:
             if is_idle and self._clock.check_deadline(self._ballots.start_time):
                 self._start_poll()
             return
-        if not (self.supervisor.is_voting or self._prover.has_work or self._changes):
+        has_work = self._prover.has_work or self._changes or self._returned.peers
+        if not (self.supervisor.is_voting or has_work):
             return
         self._clock.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
@@ -305,6 +309,7 @@ class Proposer:
         self._is_poll_complete = is_complete
         if is_complete:
             self.supervisor.losses.record_complete_poll(responders.members)
+        self._returned.handle_poll_quorum(responders.members, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
         self._clock.schedule_check(self._clock.now)
 

@@ -20,6 +20,7 @@ from tallynet.protocol.messages.membership import Verdict
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.handover import HandoverEvidence, format_ranges
 from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.services.membership.carry_evidence import CarryEvidence
 
 CONFIRMATION_COMMAND = "`tallynet membership revoke --confirm-loss`"
 
@@ -71,6 +72,7 @@ class RemovalPolicy:
     def __init__(self, settings: Settings, history: History) -> None:
         self._settings = settings
         self._history = history
+        self._carry = CarryEvidence(history)
         self._epoch = history.epoch
         self._registry = history.epoch.registry
         self._accepted = history.keyring.accepted_removals
@@ -161,7 +163,7 @@ class RemovalPolicy:
         handed_over = NO_PEERS
         if self._has_enough_keepers(responders - evidence.taking_over):
             handed_over = pending - self._servers
-            is_carried = fleet.is_final or not evidence.carrying_votes
+            is_carried = fleet.is_final or self._carry.is_carried(pending, responders, evidence)
             if is_carried and self._has_most_servers(self._keepers & responders, pending):
                 handed_over |= self._select_non_holders(pending, responders)
         if (self._keepers & responders) - evidence.lacking_labels:
@@ -253,6 +255,6 @@ class RemovalPolicy:
             losses.append("any copy of the labels that no server has")
         if evidence.blocked_tallies:
             losses.append(f"the tallies of {format_ranges(evidence.blocked_tallies)}")
-        if evidence.has_blocked_votes:
+        if self._carry.is_blocked(pending, fleet.responders.members, evidence):
             losses.append(f"any votes that they hold for the open round {self._epoch.round_number}")
         return losses

@@ -1,0 +1,38 @@
+"""Whether an outage has left a layout with less redundancy than all registered servers give."""
+
+from functools import lru_cache
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.placement import TOLERATED_LOSS_PERCENT, count_required_fragments
+from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
+
+
+@lru_cache(maxsize=2)
+def find_required_servers(layout: Layout) -> PeerSet:
+    """Return the absent servers if the margin needs them: each then gets a share on its return.
+
+    As at a vote's admission, a twelfth of the margin may be missing. With several cells, the
+    margin is that of each cell, which an outage does not shrink.
+    """
+    servers = layout.fleet_rule.servers - layout.leaving
+    absent = servers & layout.absent
+    if not absent or len(layout.cells) > 1:
+        return NO_PEERS
+    required_count = count_required_fragments(_count_tolerated_losses(layout, len(servers)))
+    is_reduced = _count_tolerated_losses(layout, len(servers - absent)) < required_count
+    return absent if is_reduced else NO_PEERS
+
+
+def lacks_margin(layout: Layout, server: int) -> bool:
+    """Return whether `server` has no share but needs one, or is the only one that has a share."""
+    required = find_required_servers(layout)
+    return server in required or (bool(required) and len(layout.repairers) == 1)
+
+
+def _count_tolerated_losses(layout: Layout, server_count: int) -> int:
+    loss_count = min(
+        len(layout.fleet_rule.members) * TOLERATED_LOSS_PERCENT // 100,
+        server_count * MAX_SERVER_LOSS_PERCENT // 100,
+    )
+    return min(max(1, loss_count), server_count - 1)

@@ -1,0 +1,130 @@
+"""Servers that return from an outage get a share, and the status says so until they have it."""
+
+import pytest
+
+from tallynet.simulation.margins import check_margins, wait_for_shares
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    get_status,
+    list_abort_reasons,
+    read_tally,
+    run_round,
+    start_peers,
+    submit_votes,
+)
+from tests.simulation.test_maintenance import start_servers_and_phones
+from tests.simulation.test_removals import submit_removals, wait_for_removal, wait_for_state
+
+SERVERS, PHONES = range(3), range(3, 12)
+ABSENT_SERVERS, VOTER = [1, 2], 11
+
+
+def start_outage(simulation, servers, is_cut=False):
+    """Return the function that ends the outage."""
+    if is_cut:
+        cut = simulation.cut_off_peers(servers)
+        return lambda: simulation.network.remove_cut(cut)
+    simulation.stop_peers(servers)
+    return lambda: start_peers(simulation, servers)
+
+
+def lose_disks(simulation, peers):
+    for peer in peers:
+        simulation.wipe_peer(peer)
+    start_peers(simulation, peers)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize(("server_count", "absent_count"), [(2, 1), (3, 2), (5, 3)])
+def test_tally_from_an_outage_regains_its_margin_without_a_vote(server_count, absent_count, is_cut):
+    simulation = start_servers_and_phones(server_count, 12 - server_count)
+    end_outage = start_outage(simulation, range(absent_count), is_cut)
+    run_round(simulation, range(absent_count, 12))
+    end_outage()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    check_margins(simulation)
+
+    lose_disks(simulation, range(absent_count, server_count))
+    read_tally(simulation, 0, 1)
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_vote_from_an_outage_survives_the_disk_of_its_only_holder(is_cut):
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    end_outage = start_outage(simulation, ABSENT_SERVERS, is_cut)
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    end_outage()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    lose_disks(simulation, [0])
+    assert VOTER in run_round(simulation, range(VOTER)).counted
+
+
+def test_only_server_that_remains_reports_the_missing_margin():
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    simulation.stop_peers(ABSENT_SERVERS)
+    run_round(simulation, [0, *PHONES])
+    simulation.scheduler.advance_time(30)
+    assert get_status(simulation, 0).first_missing_round == 1
+
+
+def test_returned_server_causes_no_abort_if_the_others_have_the_margin():
+    simulation = start_servers_and_phones(10, 0)
+    simulation.stop_peers(range(3))
+    run_round(simulation, range(3, 10))
+    start_peers(simulation, range(3))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert not list_abort_reasons(simulation)
+
+
+def test_server_that_keeps_failing_causes_ever_fewer_aborts():
+    simulation = start_servers_and_phones(2, 10)
+    admit_votes(simulation, [VOTER])
+    for _ in range(1800):
+        if 1 in simulation.chain.epoch.layout.reachable:
+            simulation.stop_peers([1])
+        else:
+            simulation.start_peers([1])
+        simulation.scheduler.advance_time(1)
+    assert 4 <= len(list_abort_reasons(simulation)) <= 14
+
+
+def stop_only_holder_of_vote():
+    """Return a network in which no running peer knows the acknowledged vote of `VOTER`."""
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    simulation.stop_peers(ABSENT_SERVERS)
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([0, VOTER])
+    start_peers(simulation, ABSENT_SERVERS)
+    return simulation
+
+
+def test_stopped_server_with_the_only_copy_of_a_vote_is_not_removed():
+    simulation = stop_only_holder_of_vote()
+    submit_removals(simulation, 1, [0])
+    simulation.scheduler.advance_time(200)
+    assert 0 in simulation.registered
+    assert "for the open round 1" in wait_for_state(simulation, 1, "blocked")
+
+    simulation.start_peers([0])
+    wait_for_removal(simulation, [0])
+    simulation.stop_peers([0])
+    submit_votes(simulation, range(1, VOTER))
+    assert VOTER in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+def test_confirmation_removes_the_only_holder_of_a_vote():
+    simulation = stop_only_holder_of_vote()
+    submit_removals(simulation, 1, [0], is_loss_confirmed=True)
+    wait_for_removal(simulation, [0])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+
+def test_stopped_server_is_removed_if_the_other_holders_know_no_vote():
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    simulation.stop_peers(SERVERS)
+    start_peers(simulation, ABSENT_SERVERS)
+    submit_removals(simulation, 1, [0])
+    wait_for_removal(simulation, [0])
