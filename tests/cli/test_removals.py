@@ -77,6 +77,21 @@ def test_dropped_removal_is_not_reported_as_applied(create_running_cluster, monk
     assert "the removal of peer 2 has not taken effect" in output
 
 
+def test_dropped_confirmation_is_not_reported_as_recorded(create_running_cluster, monkeypatch):
+    cluster = create_running_cluster(3)
+    directory = cluster.get_peer_directory(cluster.peers[0])
+    run_command("cluster", "stop", cluster.directory, "--peer", 0)
+    with EmbeddedPeer(directory) as peer:
+        peer.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        assert "a decision has recorded" in submit_removals(cluster, directory, 1, 2)
+        stop_cluster(cluster.select_peers([1, 2]))
+        monkeypatch.setattr(removal_batches, "REMOVAL_LIFETIME_SECONDS", 1)
+
+        output = submit_removals(cluster, directory, 1, 2, "--confirm-loss", exit_code=1)
+
+    assert "peer 0 has dropped it" in output
+
+
 def test_removal_of_most_phones_needs_a_confirmation(sleeping_fleet):
     directory = sleeping_fleet.get_peer_directory(sleeping_fleet.peers[0])
     client = Client.from_peer_directory(directory)

@@ -8,6 +8,7 @@ from tallynet.protocol.messages.frames import encode_messages
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.services.dispersal import disperser
+from tallynet.protocol.services.membership import requested_batches
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.tallying import tally_pages
 from tallynet.simulation.runner import run_seed
@@ -93,14 +94,28 @@ def test_seed_passes_with_a_few_pages_for_each_tally(monkeypatch, seed):
     assert run_seed(seed).failure is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-43: pending removals have no bound"
-)
 def test_pending_removals_of_ten_full_requests_fit_in_a_frame():
     """The sizes are not scaled, so the test omits the signing of the 500,000 removals."""
     peer = start_network(3).nodes[0].process.peer
     batches = RemovalBatches(peer._clock, peer._history)
     for start in range(100_000, 600_000, 50_000):
         batches.add_batch([Removal(i, bytes(64), bytes(32)) for i in range(start, start + 50_000)])
-    byte_count = len(encode_messages([ChangeRequest(1, [], batches.list_removals())]))
-    assert byte_count <= 48 * 2**20
+    request = requested_batches.attach_batches(ChangeRequest(1, [], []), batches.list_batches())
+    assert request.removals
+    assert len(encode_messages([request])) <= 48 * 2**20
+
+
+@pytest.mark.parametrize("submitter_count", [1, 10])
+def test_batches_that_together_exceed_the_frame_limit_are_all_applied(monkeypatch, submitter_count):
+    monkeypatch.setattr(requested_batches, "MAX_BATCH_LIST_BYTES", MAX_FRAME_BYTES // 3)
+    simulation = start_network(10, FIXED_RATES)
+    simulation.network.max_frame_bytes = MAX_FRAME_BYTES
+    for number in range(10):
+        process = simulation.nodes[number % submitter_count].process
+        simulation.request_removal(process, range(100 * (number + 1), 100 * (number + 2)))
+
+    def are_all_removed():
+        return simulation.chain.epoch.registry.removed == set(range(100, 1_100))
+
+    simulation.wait_until(are_all_removed, 2 * TIMEOUT_SECONDS, "the removals")
+    assert max(len(decision.encoded) for decision in simulation.chain.decisions) < MAX_FRAME_BYTES

@@ -83,9 +83,11 @@ def test_refused_removal_takes_effect_once_a_partition_has_healed():
 
 def test_refused_removal_does_not_hold_up_that_of_an_unregistered_peer():
     simulation = start_network(3)
-    simulation.request_removal(simulation.nodes[0].process, [0, 1, 2, 3])
+    simulation.request_removal(simulation.nodes[0].process, [0, 1, 2])
+    simulation.request_removal(simulation.nodes[0].process, [3])
     simulation.scheduler.advance_time(30)
 
+    assert get_status(simulation, 0).pending_removals.state == "refused"
     registry = simulation.chain.epoch.registry
     assert (registry.removed, list(registry.members)) == ({3}, [0, 1, 2])
 

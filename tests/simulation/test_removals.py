@@ -359,7 +359,6 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="ret-40: an unregistered index is always removed")
 def test_refused_batch_does_not_remove_a_device_that_has_not_joined():
     simulation = start_network(3, FIXED_RATES)
     submit_removals(simulation, 0, [0, 1, 2, 9])
@@ -369,7 +368,18 @@ def test_refused_batch_does_not_remove_a_device_that_has_not_joined():
     assert not simulation.nodes[0].process.peer.registry.removed
 
 
-@pytest.mark.xfail(strict=True, reason="a recorded confirmation also applies to a later silence")
+def test_refused_batch_does_not_confirm_the_loss_of_a_leaving_server():
+    simulation = grow_single_server(LabelsReply)
+    simulation.stop_peers([OLD_SERVER])
+    submit_removals(simulation, 1, [OLD_SERVER])
+    wait_for_state(simulation, 1, "blocked")
+    submit_removals(simulation, 1, range(4), is_loss_confirmed=True)
+    wait_for_state(simulation, 1, "refused")
+    run_round(simulation, NEW_SERVERS)
+
+    finish_handover(simulation)
+
+
 def test_server_that_has_answered_after_the_confirmation_of_its_loss_hands_over():
     simulation = grow_single_server(LabelsReply)
     submit_removals(simulation, NEW_SERVERS[0], [OLD_SERVER], is_loss_confirmed=True)
@@ -379,3 +389,17 @@ def test_server_that_has_answered_after_the_confirmation_of_its_loss_hands_over(
         run_round(simulation, NEW_SERVERS)
 
     assert OLD_SERVER in simulation.registered
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_void_confirmation_is_renewed_only_by_a_new_submission(is_repeated):
+    simulation = grow_single_server(LabelsReply)
+    for submitter in NEW_SERVERS[: 1 + is_repeated]:
+        submit_removals(simulation, submitter, [OLD_SERVER], is_loss_confirmed=True)
+        wait_for_state(simulation, submitter, "accepted")
+    simulation.stop_peers([OLD_SERVER])
+    simulation.scheduler.advance_time(3 * FIXED_RATES.repair_delay_seconds)
+    assert "--confirm-loss" in wait_for_state(simulation, 1, "blocked")
+
+    submit_removals(simulation, 1, [OLD_SERVER], is_loss_confirmed=True)
+    wait_for_removal(simulation, [OLD_SERVER])

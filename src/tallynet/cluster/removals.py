@@ -11,6 +11,7 @@ from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.decision import Decision
+from tallynet.protocol.services.membership.removal_policy import collect_confirmed_indices
 from tallynet.runtime.api.bodies import MemberEntry, MemberList, PeerStatus
 
 POLL_SECONDS = 0.1
@@ -21,13 +22,20 @@ class BatchProgress(NamedTuple):
 
     registered: set[int]  # not removed yet
     unrecorded: set[int]  # of those: no decision has accepted their removal
+    unconfirmed: set[int]  # of those: no decision since the submission has the confirmed loss
     is_reachable: bool = False  # whether the last decision lists all of `registered` as reachable
+
+    @property
+    def is_recorded(self) -> bool:
+        return not (self.unrecorded or self.unconfirmed)
 
     def apply_decision(self, decision: Decision) -> "BatchProgress":
         registered = self.registered - {removal.index for removal in decision.removals}
         unrecorded = self.unrecorded - {removal.index for removal in decision.accepted_removals}
+        confirmed = collect_confirmed_indices(decision.accepted_removals)
+        unconfirmed = self.unconfirmed.difference(confirmed) & registered
         is_reachable = all(index in decision.reachable for index in registered)
-        return BatchProgress(registered, unrecorded & registered, is_reachable)
+        return BatchProgress(registered, unrecorded & registered, unconfirmed, is_reachable)
 
 
 def submit_batch(
@@ -40,8 +48,11 @@ def submit_batch(
     """
     deadline = time.monotonic() + timeout_seconds
     registered = {removal.index for removal in removals}.difference(listing.removed)
-    progress = BatchProgress(registered, registered.difference(listing.leaving))
-    height = listing.height - 1  # the last decision is read for its reachable peers
+    progress = BatchProgress(registered, registered.difference(listing.leaving), set())
+    height = listing.height
+    last_decision = client.get_decision(height - 1, include_unconfirmed=True)
+    progress = progress.apply_decision(Decision.decode_record(last_decision))  # for `is_reachable`
+    progress.unconfirmed.update(registered.intersection(collect_confirmed_indices(removals)))
     client.submit_removals(removals)
     while True:
         status = client.get_status()
@@ -52,7 +63,7 @@ def submit_batch(
         if status.cause == "removed":
             progress.registered.discard(status.peer)
         pending, is_expired = status.pending_removals, time.monotonic() >= deadline
-        state = None if pending is None or progress.unrecorded else pending.state
+        state = pending.state if pending is not None and progress.is_recorded else None
         if not progress.registered or (
             state == "accepted" and (progress.is_reachable or is_expired)
         ):
@@ -110,7 +121,8 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
             f"peer {status.peer} is removed, and cannot follow {subject}; "
             "submit the file through another peer"
         )
-    if pending is None:
+    # These two states describe the chain's earlier removals if the peer no longer has the batch.
+    if pending is None or (pending.state in ("accepted", "blocked") and not progress.is_recorded):
         raise OperatorError(
             f"{subject} has not taken effect, and peer {status.peer} has dropped it: the operator "
             "key was rotated, the peer has restarted, or 10 minutes have passed. Submit it again; "

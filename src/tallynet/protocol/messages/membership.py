@@ -24,13 +24,14 @@ class ChangeRequest(AttemptMessage, tag=27):
     """All changes that the sender passes on to this level. It withdraws any other."""
 
     joins: list[Member]
-    removals: list[Removal]
+    removals: list[Removal]  # those that a decision has yet to record
     nonces: dict[PeerIndex, Natural] = field(default_factory=dict)  # of the joining processes
     age_seconds: Natural = 0  # how long the oldest has waited in this round, over all attempts
     key_orders: KeyOrders = ()
     level: Natural = 0  # of the receiver, in the tree of `services/routing/router.py`
-    # The peers of `removals`, as they were submitted, oldest first. Each has its own verdict.
+    # The peers of each batch, recorded or not, oldest first. Each batch has its own verdict.
     batches: tuple[PeerSet, ...] = ()
+    removal_counts: tuple[Natural, ...] = ()  # by batch: the length of its slice of `removals`
 
 
 class RemovalReply(Message, tag=70):

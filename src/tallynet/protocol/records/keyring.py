@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Self
 
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
@@ -20,6 +21,8 @@ class Keyring:
     orders: tuple[KeyOrder, ...] = ()  # all that were applied, oldest first
     # By peer: those that a decision has accepted and none has applied. A rotation voids none.
     accepted_removals: Mapping[int, Removal] = field(default_factory=dict)
+    # Accepted peers that no decision lists as reachable, from the last that has recorded them on.
+    unreachable_since_acceptance: PeerSet = NO_PEERS
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -59,7 +62,13 @@ class Keyring:
     def apply_decision(self, decision: Decision) -> "Keyring":
         """The caller has verified the changes of `decision`."""
         keyring = self.apply_orders(decision.key_orders)
-        if not (decision.accepted_removals or (decision.removals and self.accepted_removals)):
+        if not (decision.accepted_removals or self.accepted_removals):
+            return keyring
+        recorded = PeerSet.from_indices(removal.index for removal in decision.accepted_removals)
+        unreachable = (self.unreachable_since_acceptance | recorded) - decision.reachable
+        if unreachable != self.unreachable_since_acceptance:
+            keyring = replace(keyring, unreachable_since_acceptance=unreachable)
+        if not (recorded or decision.removals):
             return keyring
         accepted = {**self.accepted_removals, **{r.index: r for r in decision.accepted_removals}}
         for removal in decision.removals:

@@ -14,6 +14,7 @@ from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, Re
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
+from tallynet.protocol.services.membership.requested_batches import attach_batches
 
 
 @dataclass
@@ -117,15 +118,9 @@ class MembershipAgent:
             if joins:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
-            request = ChangeRequest(
-                epoch.height,
-                joins,
-                self._removals.list_removals(),
-                nonces,
-                self._compute_age_seconds(nonces),
-                self._key_orders,
-                batches=self._removals.list_batches(),
-            )
+            age_seconds = self._compute_age_seconds(nonces)
+            request = ChangeRequest(epoch.height, joins, [], nonces, age_seconds, self._key_orders)
+            request = attach_batches(request, self._removals.list_batches())
             self._outbox.send_message(leader, request)
 
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:

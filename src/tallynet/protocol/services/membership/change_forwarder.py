@@ -14,7 +14,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.services.membership.pending_changes import MAX_JOINS_PER_DECISION
-from tallynet.protocol.services.membership.removal_policy import merge_removals
+from tallynet.protocol.services.membership.requested_batches import attach_batches, extract_batches
 
 # Each message has all changes. The first leaves at once, since a height can be short, and the delay
 # before each further one doubles from this value.
@@ -49,6 +49,7 @@ class ChangeForwarder:
         self._levels: dict[int, _Level] = {}
 
     def handle_request(self, sender: int, request: ChangeRequest) -> None:
+        extract_batches(request)  # an invalid request must fail here, and not in a later merge
         now = self._clock.now
         if request.level not in self._levels:
             self._levels[request.level] = _Level(self._detector.create_retries(), now)
@@ -96,13 +97,13 @@ class ChangeForwarder:
         joins = {m.index: (m, r.nonces.get(m.index, 0)) for r in requests for m in r.joins}
         indices = sorted(joins)[:MAX_JOINS_PER_DECISION]
         ages = (r.age_seconds + self._clock.now - time for r, time in level.requests.values())
-        return ChangeRequest(
+        merged = ChangeRequest(
             self._height,
             [joins[index][0] for index in indices],
-            list(merge_removals(item for r in requests for item in r.removals).values()),
+            [],
             {index: joins[index][1] for index in indices},
             int(max([0, *ages])),
             max((request.key_orders for request in requests), key=len, default=()),
             next_index,
-            tuple(dict.fromkeys(batch for request in requests for batch in request.batches)),
         )
+        return attach_batches(merged, (batch for r in requests for batch in extract_batches(r)))

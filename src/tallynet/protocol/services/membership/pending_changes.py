@@ -9,7 +9,7 @@ from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.genesis import Member
 from tallynet.protocol.messages.membership import ChangeRequest, RemovalReply
 from tallynet.protocol.placement.layout import build_fleet_rule
 from tallynet.protocol.records.key_order import KeyOrder
@@ -18,7 +18,11 @@ from tallynet.protocol.services.membership.removal_policy import (
     RemovalPlan,
     RemovalPolicy,
     collect_indices,
-    merge_removals,
+)
+from tallynet.protocol.services.membership.requested_batches import (
+    RequestedBatch,
+    extract_batches,
+    select_batches,
 )
 
 # A certificate has about 130 bytes, and a relay node sends each decision to 6 peers or more.
@@ -56,6 +60,7 @@ class PendingChanges:
         self._timing = environment.identity.timing
         self._height = epoch.height
         self._registry = epoch.registry
+        self._accepted_peers = PeerSet.from_indices(history.keyring.accepted_removals)
         self._policy = RemovalPolicy(self._settings, history)
         self._accepted_time = math.inf  # since when the accepted removals have waited
         if history.keyring.accepted_removals and (
@@ -63,8 +68,8 @@ class PendingChanges:
         ):  # they wait for a slow round only once
             self._accepted_time = self._clock.now if epoch.attempt == 1 else -math.inf
         self._joins: dict[int, _Join] = {}
-        self._removals: dict[int, tuple[list[Removal], float]] = {}  # by forwarder, with expiry
-        self._batches: dict[int, tuple[PeerSet, ...]] = {}  # by forwarder
+        self._batches: dict[int, list[RequestedBatch]] = {}  # by forwarder
+        self._removal_expiries: dict[int, float] = {}  # by forwarder
         self._unanswered: set[int] = set()  # forwarders
         self._expiry = -math.inf  # of the last change
 
@@ -78,35 +83,31 @@ class PendingChanges:
     @property
     def _has_requests(self) -> bool:
         return self._clock.now < self._expiry and bool(
-            self._joins or self._removals or self.key_orders
+            self._joins or self._removal_expiries or self.key_orders
         )
 
     def handle_request(self, forwarder: int, request: ChangeRequest) -> None:
         """The request replaces the changes that `forwarder` has requested before."""
         now, registry = self._clock.now, self._registry
+        batches = list(map(self._discard_void_removals, extract_batches(request)))
         if not self._has_requests:
-            self._request_time, self._joins, self._removals = now, {}, {}
+            self._request_time, self._joins, self._removal_expiries = now, {}, {}
         self._request_time = min(self._request_time, now - request.age_seconds)
         expiry = now + self._timing.demand_lease_seconds
         self.key_orders = max(self.key_orders, request.key_orders, key=len)
-        if request.joins or request.removals or request.key_orders:
+        if request.joins or batches or request.key_orders:
             self._expiry = expiry
         self._joins = {i: join for i, join in self._joins.items() if join.forwarder != forwarder}
         for member in request.joins:
             if registry.is_unused_index(member.index):
                 nonce = request.nonces.get(member.index, 0)
                 self._joins[member.index] = _Join(member, nonce, forwarder, expiry)
-        previous_removals, _ = self._removals.pop(forwarder, ([], 0))
-        removals = [
-            removal
-            for removal in request.removals
-            if not (removal.index in registry.removed or registry.names_other_key(removal))
-        ]
-        if removals:
-            self._removals[forwarder] = (removals, expiry)
-            self._batches[forwarder] = request.batches or (collect_indices(removals),)
+        previous_batches = self._batches.get(forwarder) if self._is_current(forwarder) else None
+        self._removal_expiries.pop(forwarder, None)
+        if any(batch.removals or batch.peers & self._accepted_peers for batch in batches):
+            self._batches[forwarder], self._removal_expiries[forwarder] = batches, expiry
             self._unanswered.add(forwarder)
-            if removals != previous_removals:
+            if batches != previous_batches:
                 self.removal_time = now
 
     def answer_removals(self, fleet: FleetState, child_level: int) -> None:
@@ -114,20 +115,24 @@ class PendingChanges:
         if not self._unanswered:
             return
         plan = self.select_changes(fleet).removals
-        waiting = PeerSet.from_indices(self._collect_removals()) - collect_indices(plan.applied)
+        applied = collect_indices(plan.applied)
         for forwarder in sorted(self._unanswered):
-            for batch in self._batches[forwarder]:
+            for batch in dict.fromkeys(item.peers for item in self._batches[forwarder]):
                 verdict, reason = plan.verdict
                 if batch in plan.refusals:
                     verdict, reason = "refused", plan.refusals[batch]
-                elif not batch & waiting:
+                elif batch <= applied:
                     verdict, reason = "accepted", "the next decision applies the batch"
                 reply = RemovalReply(self._height, batch, verdict, reason, child_level)
                 self._outbox.send_message(forwarder, reply)
         self._unanswered = set()
 
     def select_changes(self, fleet: FleetState) -> Changes:
-        now, removals = self._clock.now, self._collect_removals()
+        # A forwarder keeps its position, so that its batches keep their priority.
+        batches = select_batches(
+            batch for f, items in self._batches.items() if self._is_current(f) for batch in items
+        )
+        now, removals = self._clock.now, {r.index for batch in batches for r in batch.removals}
         joins = self._limit_joins(
             [
                 join
@@ -137,9 +142,7 @@ class PendingChanges:
             fleet,
         )
         members = tuple(join.member for join in joins)
-        # A forwarder keeps its position, so that its batches keep their priority.
-        batches = (b for f, items in self._batches.items() if self._is_current(f) for b in items)
-        plan = self._policy.plan_removals(batches, removals, members, fleet)
+        plan = self._policy.plan_removals(batches, members, fleet)
         if plan.refusals:
             self._outbox.count_mark(Mark.REMOVAL_REFUSED)
         if plan.accepted or plan.leaving:
@@ -147,11 +150,16 @@ class PendingChanges:
         return Changes(members, tuple(join.nonce for join in joins), plan)
 
     def _is_current(self, forwarder: int) -> bool:
-        return forwarder in self._removals and self._clock.now < self._removals[forwarder][1]
+        return self._clock.now < self._removal_expiries.get(forwarder, -math.inf)
 
-    def _collect_removals(self) -> dict[int, Removal]:
-        forwarders = filter(self._is_current, self._removals)
-        return merge_removals(item for f in forwarders for item in self._removals[f][0])
+    def _discard_void_removals(self, batch: RequestedBatch) -> RequestedBatch:
+        registry = self._registry
+        removals = tuple(
+            removal
+            for removal in batch.removals
+            if not (removal.index in registry.removed or registry.names_other_key(removal))
+        )
+        return batch._replace(removals=removals)
 
     def _limit_joins(self, joins: list[_Join], fleet: FleetState) -> list[_Join]:
         """Return as many as leave a quorum even if none of them ever answers, but at least one.

@@ -8,7 +8,11 @@ from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import PendingRemovals
 from tallynet.protocol.messages.membership import RemovalReply
-from tallynet.protocol.services.membership.removal_policy import collect_indices, merge_removals
+from tallynet.protocol.services.membership.removal_policy import (
+    collect_confirmed_indices,
+    collect_indices,
+)
+from tallynet.protocol.services.membership.requested_batches import RequestedBatch
 
 # A removal that no decision has accepted is dropped after this many seconds.
 REMOVAL_LIFETIME_SECONDS = 600.0
@@ -20,14 +24,23 @@ class _Batch:
     peers: PeerSet
     operator_public_key: bytes
     submission_time: float
+    checked_height: int
+    # The peers whose confirmed loss no decision has recorded since the submission.
+    unrecorded_confirmations: PeerSet
+    unrecorded_removals: tuple[Removal, ...] = ()
     reply: RemovalReply | None = None
-    checked_height: int = 0
-    is_recorded: bool = False  # whether a decision has accepted it
-    is_repeated: bool = False  # whether one had before this submission
+    is_repeated: bool = False  # whether it was recorded before this submission
+
+    @property
+    def is_recorded(self) -> bool:
+        return not self.unrecorded_removals
 
 
 class RemovalBatches:
-    """A recorded batch takes effect without this peer, which repeats it only for the verdict."""
+    """A recorded batch takes effect without this peer, which then requests only its verdict.
+
+    Repeating a recorded confirmation would renew it for a server that has answered since.
+    """
 
     def __init__(self, clock: Clock, history: History) -> None:
         self._clock = clock
@@ -49,7 +62,10 @@ class RemovalBatches:
             for batch in self._batches
             if batch.peers != peers and (batch.reply is None or batch.reply.verdict != "refused")
         ]
-        self._batches.append(batch := _Batch(removals, peers, public_key, self._clock.now))
+        height, confirmations = self._history.height, collect_confirmed_indices(removals)
+        batch = _Batch(removals, peers, public_key, self._clock.now, height, confirmations)
+        self._batches.append(batch)
+        self._update_batch(batch)
         self.discard_removals()
         batch.is_repeated = batch.is_recorded
 
@@ -70,12 +86,8 @@ class RemovalBatches:
             if batch.removals and (batch.is_recorded or batch.submission_time > oldest_time)
         ]
 
-    def list_removals(self) -> list[Removal]:
-        removals = (removal for batch in self._batches for removal in batch.removals)
-        return list(merge_removals(removals).values())
-
-    def list_batches(self) -> tuple[PeerSet, ...]:
-        return tuple(batch.peers for batch in self._batches)
+    def list_batches(self) -> list[RequestedBatch]:
+        return [RequestedBatch(batch.peers, batch.unrecorded_removals) for batch in self._batches]
 
     def describe_removals(self) -> PendingRemovals | None:
         """Count all that wait, here or in the chain. The state is that of the newest batch."""
@@ -110,14 +122,16 @@ class RemovalBatches:
             if not (removal.index in registry.removed or registry.names_other_key(removal))
             and (not is_void or accepted.get(removal.index) == removal)
         ]
+        if batch.unrecorded_confirmations:
+            for height in range(batch.checked_height, self._history.height):
+                recorded = self._history.get_decision(height).accepted_removals
+                batch.unrecorded_confirmations -= collect_confirmed_indices(recorded)
         batch.peers, batch.checked_height = collect_indices(batch.removals), self._history.height
-        was_recorded, batch.is_recorded = (
-            batch.is_recorded,
-            all(
-                removal.index in accepted
-                and accepted[removal.index].is_loss_confirmed >= removal.is_loss_confirmed
-                for removal in batch.removals
-            ),
+        was_recorded, confirmations = batch.is_recorded, set(batch.unrecorded_confirmations)
+        batch.unrecorded_removals = tuple(
+            removal
+            for removal in batch.removals
+            if removal.index not in accepted or removal.index in confirmations
         )
         if batch.is_recorded != was_recorded:
             batch.reply = None

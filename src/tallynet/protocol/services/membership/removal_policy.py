@@ -4,10 +4,12 @@ A batch is accepted or refused as a whole. The decision that accepts it applies 
 removals, and records the others in `accepted_removals`. From then on they depend on no request.
 A peer leaves the registry once the remaining servers have confirmed that they need none of its
 data, or once it is silent and the operator has confirmed the loss. No timeout replaces either.
+A decision that lists a server as reachable voids the confirmation of its loss.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
+from itertools import islice
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -21,8 +23,11 @@ from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.handover import HandoverEvidence, format_ranges
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.services.membership.carry_evidence import CarryEvidence
+from tallynet.protocol.services.membership.requested_batches import RequestedBatch
 
 CONFIRMATION_COMMAND = "`tallynet membership revoke --confirm-loss`"
+# Of registered peers. Accepted removals accumulate in the chain, and each has up to 112 bytes.
+MAX_REMOVALS_PER_DECISION = 100_000
 
 
 class FleetState(NamedTuple):
@@ -46,6 +51,10 @@ class RemovalPlan(NamedTuple):
 
 def collect_indices(changes: Iterable[Removal | Member]) -> PeerSet:
     return PeerSet.from_indices(change.index for change in changes)
+
+
+def collect_confirmed_indices(removals: Iterable[Removal]) -> PeerSet:
+    return collect_indices(removal for removal in removals if removal.is_loss_confirmed)
 
 
 def describe_duplicate_index(index: int) -> str:
@@ -76,41 +85,51 @@ class RemovalPolicy:
         self._epoch = history.epoch
         self._registry = history.epoch.registry
         self._accepted = history.keyring.accepted_removals
+        self._unreachable_since_acceptance = history.keyring.unreachable_since_acceptance
 
     def plan_removals(
         self,
-        batches: Iterable[PeerSet],
-        requested: Mapping[int, Removal],
+        batches: Sequence[RequestedBatch],
         joins: tuple[Member, ...],
         fleet: FleetState,
     ) -> RemovalPlan:
-        """`requested` has the removals of `batches` by index. An earlier batch has priority."""
-        if not (requested or self._accepted):
+        """An earlier batch has priority. A refused one has no effect."""
+        if not (batches or self._accepted):
             return RemovalPlan()
         joined = collect_indices(member for member in joins if not member.is_intermittent)
-        removals = merge_removals([*self._accepted.values(), *requested.values()])
-        confirmed = collect_indices(item for item in removals.values() if item.is_loss_confirmed)
-        pending, refusals = PeerSet.from_indices(self._accepted), {}
-        registered_requests = PeerSet.from_indices(requested) & self._registry.indices
+        confirmed = collect_confirmed_indices(self._accepted.values())
+        confirmed -= self._servers - self._unreachable_since_acceptance
+        pending = PeerSet.from_indices(self._accepted)
+        granted: list[Removal] = []
+        refusals: dict[PeerSet, str] = {}
         for batch in batches:
-            if not (peers := (batch & registered_requests) - pending):
-                continue
-            duplicates = peers & fleet.evidence.duplicate_indices
-            if unforced := [index for index in duplicates if not removals[index].is_forced]:
-                refusals[batch] = describe_duplicate_index(unforced[0])
-            elif refusal := self._find_refusal(pending | peers, confirmed, joined, fleet):
-                refusals[batch] = refusal
+            peers = (collect_indices(batch.removals) & self._registry.indices) - pending
+            all_confirmed = confirmed | collect_confirmed_indices(batch.removals)
+            forced = collect_indices(removal for removal in batch.removals if removal.is_forced)
+            if duplicates := (peers & fleet.evidence.duplicate_indices) - forced:
+                refusals[batch.peers] = describe_duplicate_index(duplicates.get_lowest())
+            elif peers and (
+                refusal := self._find_refusal(pending | peers, all_confirmed, joined, fleet)
+            ):
+                refusals[batch.peers] = refusal
             else:
-                pending |= peers
+                refusals.pop(batch.peers, None)  # of the same peers with other flags
+                pending, confirmed = pending | peers, all_confirmed
+                granted += batch.removals
+        removals = merge_removals([*self._accepted.values(), *granted])
+        # A repeated confirmation is recorded again, which ends its request.
+        recorded = collect_indices(
+            item for item in granted if item.is_loss_confirmed or item.index not in self._accepted
+        )
         applied = self._select_applicable(pending, confirmed, joined, fleet)
         pending -= applied
         # These cost nothing, and would otherwise keep their devices from an answer.
-        applied |= PeerSet.from_indices(requested) - self._registry.indices
+        applied |= collect_indices(granted) - self._registry.indices
         # While no other server is reachable, the leaving ones must hold the new votes.
         has_successor = (self._servers & fleet.reachable) - applied - pending
         return RemovalPlan(
             tuple(removals[index] for index in applied),
-            tuple(removals[i] for i in pending if removals[i] != self._accepted.get(i)),
+            tuple(removals[index] for index in pending & recorded),
             pending & self._servers if has_successor else NO_PEERS,
             refusals,
             self._explain_delay(pending, confirmed, joined, fleet),
@@ -152,7 +171,8 @@ class RemovalPolicy:
         peers = (pending & confirmed) - (self._servers & answering)
         peers |= self._select_dispensable(pending, fleet)
         polled = fleet._replace(reachable=fleet.reachable & fleet.responders.members)
-        for subset in (peers, peers - answering, peers & confirmed):
+        for candidates in (peers, peers - answering, peers & confirmed):
+            subset = PeerSet.from_indices(islice(candidates, MAX_REMOVALS_PER_DECISION))
             if not self._find_refusal(subset, confirmed, joined, polled):
                 return subset
         return NO_PEERS
