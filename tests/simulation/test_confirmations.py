@@ -1,6 +1,6 @@
 """With intermittent peers, a round is final only once a majority of all peers has its result."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -191,3 +191,23 @@ def test_no_confirmation_is_sent_after_the_final_round_or_without_intermittent_p
     counts.clear()
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     assert counts[ConfirmationRequest] == counts[ConfirmationReply] == 0
+
+
+def test_confirmations_do_not_stay_on_a_relay_that_reaches_no_other_server():
+    servers, phones = range(3), range(3, 12)
+    simulation = start_fleet(phones.stop, servers.stop)
+    admit_votes(simulation, phones[:5])
+    simulation.stop_peers(phones)
+    run_round(simulation, servers)
+    layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
+    parents = Counter(layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in phones)
+    ((relay, child_count),) = parents.most_common(1)
+    assert child_count > 4 and relay not in (status.proposer, status.cell_leader)
+    others = PeerSet.from_indices(set(servers) - {relay})
+    relays = PeerSet.from_indices([relay])
+    simulation.network.cuts += [Cut(relays, others), Cut(others, relays)]
+    simulation.scheduler.advance_time(30)
+
+    visit_until_ready(simulation, phones)
+
+    assert {simulation.nodes[peer].process.peer.last_final_round for peer in others} == {1}

@@ -81,17 +81,23 @@ class Finality:
 
     @property
     def is_caught_up(self) -> bool:
-        """Whether this peer has every round that was final before its process started.
-
-        An intermittent peer may stop once it is ready, so a server must have its confirmation.
-        """
-        if (decision := self.unconfirmed_decision) is None:
+        """Whether this peer has every round that was final before its process started."""
+        if not self._has_older_unconfirmed_decision:
             return True
-        if self._freshness.get_acceptor_status(decision.height + 1) is AcceptorStatus.FRESH:
-            return True  # the decision is newer than this process
-        if self._identity.certificate.is_intermittent and self._reported_count is None:
+        return not self.needs_server_count and self._history.height >= self._unconfirmed_height
+
+    @property
+    def needs_server_count(self) -> bool:
+        """An intermittent peer may stop once it is ready, so a server needs its confirmation."""
+        is_unreported = self._identity.certificate.is_intermittent and self._reported_count is None
+        return is_unreported and self._has_older_unconfirmed_decision
+
+    @property
+    def _has_older_unconfirmed_decision(self) -> bool:
+        """Whether the unconfirmed decision, if there is one, may be older than this process."""
+        if (decision := self.unconfirmed_decision) is None:
             return False
-        return self._history.height >= self._unconfirmed_height
+        return self._freshness.get_acceptor_status(decision.height + 1) is not AcceptorStatus.FRESH
 
     def handle_new_height(self) -> None:
         history = self._history

@@ -3,6 +3,9 @@
 A peer sends its state to its parent whenever that lacks a part of it. The parent fsyncs the union
 and returns it, so every server has all confirmations, and none has a role to hand over. A peer that
 is no server sends only its own confirmation, and gets only the count.
+
+A parent can be cut off from the other servers. So an intermittent peer becomes ready only with the
+reply of its cell's leader, through which it also gets the proof that a quorum has answered.
 """
 
 import math
@@ -68,7 +71,8 @@ class ConfirmationExchange:
 
     def handle_reply(self, sender: int, reply: ConfirmationReply) -> None:
         self._finality.merge_state(reply.state)
-        self._finality.record_server_count(reply.confirmation_count)
+        if self._select_leader() in (None, sender):
+            self._finality.record_server_count(reply.confirmation_count)
         if (parent := self._parents.get(sender)) is not None:
             parent.state |= reply.state
         self._clock.schedule_check(self._clock.now)
@@ -85,10 +89,22 @@ class ConfirmationExchange:
                     self._send_reply(child)
         for peer in self._list_parents():
             self._update_parent(peer, state)
+        if (leader := self._select_leader()) is not None:
+            self._update_parent(leader, state)
         if is_degraded and not state.is_final and self._clock.check_deadline(self._gossip_time):
             self._gossip_time = self._clock.now + self._compute_repeat_delay()
             self._clock.schedule_check(self._gossip_time)
             self._send_request(self._random.choice(list(self._layout.fleet_rule.servers)))
+
+    def _select_leader(self) -> int | None:
+        """Return the server whose reply this peer needs to become ready, if there is one."""
+        if not self._finality.needs_server_count or not (
+            cell := self._layout.get_cell(self._index)
+        ):
+            return None
+        return self._detector.select_peer(
+            filter(self._is_server, cell.iterate_leaders(self._height))
+        )
 
     def _update_parent(self, peer: int, state: ConfirmationState) -> None:
         now, session = self._clock.now, self._detector.get_session(peer)
