@@ -14,7 +14,6 @@ from tests.simulation.support import (
 TARGET_TIMEOUT_SECONDS = 120
 
 
-@pytest.mark.xfail(strict=True, reason="hang-40: no report carries the quorum time")
 def test_target_timeout_does_not_restart_when_the_first_proposer_returns(monkeypatch):
     simulation = start_network(
         5,
@@ -30,5 +29,32 @@ def test_target_timeout_does_not_restart_when_the_first_proposer_returns(monkeyp
     simulation.scheduler.advance_time(TARGET_TIMEOUT_SECONDS - 30)
     start_peers(simulation, [proposer])
     simulation.wait_for_round(1, 70)
+
+    assert simulation.chain.decisions[-1].quorum_time == pytest.approx(quorum_time, abs=5)
+
+
+@pytest.mark.parametrize("peer_count", [5, 24], ids=["one_cell", "forwarders"])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_other_servers_supply_the_quorum_time(monkeypatch, peer_count, is_restarted):
+    """Each peer that has set or relayed the time is gone, and its successors have missed it."""
+    settings = {"holders_per_cell": 5, "merge_radix": 2, "target_participation_percent": 100}
+    simulation = start_network(
+        peer_count, FIXED_RATES, target_timeout_seconds=TARGET_TIMEOUT_SECONDS, **settings
+    )
+    synchronize_unix_clocks(simulation, monkeypatch)
+    statuses = [get_status(simulation, peer) for peer in range(peer_count)]
+    absent = {statuses[0].proposer, *(status.cell_leader for status in statuses)}
+    voters = sorted(set(range(peer_count)) - absent)
+    simulation.stop_peers(absent)
+    admit_votes(simulation, voters)
+    quorum_time = simulation.scheduler.now
+    simulation.scheduler.advance_time(TARGET_TIMEOUT_SECONDS - 40)
+    roles = get_status(simulation, voters[0])
+    lost = {roles.proposer, roles.cell_leader}
+    simulation.stop_peers(voters if is_restarted else lost)
+    start_peers(
+        simulation, sorted(set(range(peer_count)) - lost - set(() if is_restarted else voters))
+    )
+    simulation.wait_for_round(1, 80)
 
     assert simulation.chain.decisions[-1].quorum_time == pytest.approx(quorum_time, abs=5)

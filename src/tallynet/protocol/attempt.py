@@ -196,6 +196,7 @@ class Attempt:
             cell_acceptor,
             router,
             self.relay.has_proposal,
+            lambda: self._proposer.supervisor.quorum_time,
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )
@@ -217,7 +218,7 @@ class Attempt:
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self._handle_freshness_request,
-            AdmitRequest: self.cell_leader.handle_admit_request,
+            AdmitRequest: self._handle_admit_request,
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: self._disperser.handle_upload,
@@ -429,10 +430,25 @@ class Attempt:
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
-            self._proposer.supervisor.handle_progress(view.status.progress)
+            self._handle_quorum_time(sender, view.status.progress.quorum_time)
             self.voter.add_active_leader(sender)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self.cell.voters)
+
+    def _handle_quorum_time(self, leader: int, time: float | None) -> None:
+        """Store it, or correct it: both `leader` and the proposer may have missed the quorum."""
+        if time is None or not self.epoch.is_server(self._index):
+            return
+        supervisor = self._proposer.supervisor
+        supervisor.store_quorum_time(time)
+        if supervisor.quorum_time != time and leader != self._index:
+            request = AdmitRequest(self.epoch.height, None, quorum_time=supervisor.quorum_time)
+            self._outbox.send_message(leader, request)
+
+    def _handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
+        if request.quorum_time is not None and self.epoch.is_server(sender):
+            self._proposer.supervisor.store_quorum_time(request.quorum_time)
+        self.cell_leader.handle_admit_request(sender, request)
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
         self._absent = absent

@@ -9,7 +9,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.cell_log import VoteId
-from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.progress import Progress, UnixTime
 
 FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
 FragmentHolders = dict[Natural, PeerIndex]  # the holder for each fragment index
@@ -32,6 +32,7 @@ class AdmitRequest(AttemptMessage, tag=11):
     uplink_kbps: Natural = 0
     # The sender may have forgotten another vector, so it uploads this one only after `SlotFree`.
     is_slot_unknown: bool = False
+    quorum_time: UnixTime | None = None  # set if it is earlier than the leader has announced
 
 
 class SlotFree(AttemptMessage, tag=62):

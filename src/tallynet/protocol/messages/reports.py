@@ -7,7 +7,7 @@ from msgspec import field
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage
-from tallynet.protocol.records.progress import Progress
+from tallynet.protocol.records.progress import Progress, UnixTime
 from tallynet.protocol.records.uplinks import Uplinks
 
 
@@ -32,6 +32,7 @@ class CellReport(AttemptMessage, tag=23):
     skipped: PeerSet = NO_PEERS  # proposers that find no quorum, although these cells see one
     is_answer: bool = False  # to a `CloseRequest`; it does not ask its receiver to propose
     blocked_voters: PeerSet = NO_PEERS  # of `blocked_cells`: those that have submitted a vote
+    quorum_time: UnixTime | None = None  # the earliest that a proposer has announced in the round
 
 
 class ClosingStage(enum.IntEnum):

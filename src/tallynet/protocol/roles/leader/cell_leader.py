@@ -68,6 +68,7 @@ class CellLeader:
         acceptor: DurableAcceptor,
         router: Router,
         has_proposal: Callable[[], bool],
+        get_quorum_time: Callable[[], float | None],
         is_restarted: bool,
     ) -> None:
         self._clock = environment.clock
@@ -81,6 +82,7 @@ class CellLeader:
         self._store = store
         self._router = router
         self._has_proposal = has_proposal
+        self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
         self._migrations = MigrationTracker(environment, detector, epoch, cell, self._tracker)
@@ -430,6 +432,7 @@ class CellLeader:
             ),
             uplinks=dict(self._uplinks) if is_closed else {},
             blocked_voters=PeerSet.from_indices(submitted),
+            quorum_time=self._get_quorum_time(),
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

@@ -1,8 +1,9 @@
 """Keeps a round that has its quorum open for the participation target, until a timeout.
 
-The timeout can be hours long, so its start must outlive the proposer. It is a Unix time that the
-proposer writes to its disk, that `Progress` brings to its backups, and that an `Abort` passes to
-the next attempt. A wrong clock or a lost copy changes only the length of the wait.
+The timeout can be hours long, so its start must outlive the proposer. It is a Unix time that
+`Progress` brings to every server's disk, that reports bring back to a proposer that lacks it, and
+that an `Abort` passes to the next attempt. The earliest counts. A wrong clock changes only the
+length of the wait.
 See journal/target-participation.md.
 """
 
@@ -49,16 +50,20 @@ class ParticipationTarget:
         if time is not None and (self.quorum_time is None or time < self.quorum_time):
             self.quorum_time = time
 
-    def check_target(self, report: CellReport) -> bool:
-        """Return whether the wait is over for a round whose `report` has a quorum."""
-        if len(report.admitted) >= self._vote_count or self._was_closed_early(report):
-            return True
-        self.adopt_quorum_time(self._clock.read_unix_time())
-        if self.quorum_time != self._stored_time:
+    def store_quorum_time(self, time: float | None) -> None:
+        """Adopt `time`, and write the earliest one to the disk."""
+        self.adopt_quorum_time(time)
+        if time is not None and self.quorum_time != self._stored_time:
             self._stored_time = self.quorum_time
             row = encode_value((self._epoch.round_number, self.quorum_time))
             self._disk.write_row(_QUORUM_TIME_KEY, row)
             self._disk.request_sync()
+
+    def check_target(self, report: CellReport) -> bool:
+        """Return whether the wait is over for a round whose `report` has a quorum."""
+        if len(report.admitted) >= self._vote_count or self._was_closed_early(report):
+            return True
+        self.store_quorum_time(self._clock.read_unix_time())
         remaining_seconds = self._timeout_seconds - self.quorum_age_seconds
         self._deadline = min(self._deadline, self._clock.now + remaining_seconds)
         return self._clock.check_deadline(self._deadline)

@@ -122,6 +122,10 @@ class Supervisor:
         return self._phase >= Phase.DRAINING
 
     @property
+    def quorum_time(self) -> float | None:
+        return self._target.quorum_time
+
+    @property
     def quorum_age_seconds(self) -> float:
         seconds = self._clock.now - self._start_times[Phase.AWAITING_TARGET]
         return max(seconds, self._target.quorum_age_seconds)
@@ -162,14 +166,15 @@ class Supervisor:
     def handle_report(self, report: CellReport) -> None:
         self._report = merge_reports(self._epoch.layout, self._report, report)
         self.blocked_leaders.add_report(report)
+        self.store_quorum_time(report.quorum_time)
         if len(self._report.closed_set_checksums) == len(self._cells):
             self._enter_phase(Phase.TALLYING)
         elif report.is_voting:
             self._enter_phase(Phase.VOTING)
 
-    def handle_progress(self, progress: Progress) -> None:
-        """Note what the current proposer reports, since this peer may succeed it."""
-        self._target.adopt_quorum_time(progress.quorum_time)
+    def store_quorum_time(self, time: float | None) -> None:
+        """Note what a proposer has announced, since this peer may succeed it or inform the next."""
+        self._target.store_quorum_time(time)
 
     def handle_unreachable_cells(self, cells: PeerSet) -> None:
         """Take `cells` as blocked until their next report."""

@@ -16,6 +16,7 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
     if unreachable or returned:
         voters = Subset.from_cells(layout, new.cells).build_set()
         unreachable, returned = unreachable - voters, returned - voters
+    times = (time for time in (old.quorum_time, new.quorum_time) if time is not None)
     return replace(
         new,
         cells=old.cells | new.cells,
@@ -29,6 +30,7 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
         closed_set_checksums=old.closed_set_checksums | new.closed_set_checksums,
         uplinks=old.uplinks | new.uplinks if new.uplinks else old.uplinks,
         is_answer=old.is_answer and new.is_answer,
+        quorum_time=min(times, default=None),
     )
 
 
