@@ -301,6 +301,8 @@ class FaultInjector:
         if first[:2] not in self._corrupted_votes and self._random.random() < 0.5:
             self._is_corruption_armed = False
             self._corrupted_votes.add(first[:2])
+            ledger = self._simulation.ledger.heights[message.height]
+            ledger.sent_corrupt_fragments.add((first[:2], first.fragment_index))
             frame[0] = replace(message, fragments=[first._replace(data=CORRUPT_FRAGMENT), *others])
 
     def _lose_message_type(self, _: Node) -> None:

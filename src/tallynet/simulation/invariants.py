@@ -164,6 +164,11 @@ class InvariantChecker:
             key = (process.index, index)
             synced_ids = [
                 [item for item in ledger.vote_ids[voter] if key in ledger.fragments[voter, item]]
+                + [
+                    vote[1]
+                    for vote, corrupt_index in ledger.sent_corrupt_fragments
+                    if (vote[0], corrupt_index) == (voter, index)
+                ]
                 for voter in voters
             ]
             if checksum not in map(combine_vote_ids, itertools.product(*synced_ids)):

@@ -156,9 +156,14 @@ class PromiseChecker:
         submission = submissions.get((peer, vote_id))
         is_taken = submission is not None and submission.start_count == process.start_count
         is_taken &= not (submission and submission.is_refused)  # a refusal may be repeated
+        height = self._chain.observe_process(process)
         is_displaced = process.peer.requests.get_status().vote == "admitted" and (
-            self._invariants.get_admitted_id(self._chain.observe_process(process), peer) != vote_id
+            self._invariants.get_admitted_id(height, peer) != vote_id
         )
+        # That vector keeps the slot after an abort, unless an attempt has admitted this one too.
+        aborted_heights = self._chain.get_epoch(height).aborted_heights
+        earlier_ids = {self._invariants.get_admitted_id(item, peer) for item in aborted_heights}
+        is_displaced |= bool(earlier_ids - {None}) and vote_id not in earlier_ids
         return state is not VoteState.ROUND_CLOSED and (is_displaced or not is_taken)
 
     def _check_decision(self, decision: Decision) -> None:
