@@ -55,6 +55,26 @@ def test_vote_from_before_the_loss_of_the_servers_counts_after_the_recovery(star
     assert 9 in network.clients[0].get_record(2).participants
 
 
+def test_copy_of_one_identity_restarts_a_fleet_that_has_lost_every_server(start_fleet, tmp_path):
+    network = start_fleet(3, 10)
+    network.stop_peers(range(3))
+    paths = [tmp_path / f"network/peers/{index:04}" for index in range(4)]
+    (backup_path := tmp_path / "identity").mkdir()
+    for name in ("peer.key", "peer.json", "genesis.msgpack"):
+        shutil.copy(paths[0] / name, backup_path)
+    for path in paths[:3]:
+        shutil.rmtree(path)
+    wait_until(lambda: network.clients[3].get_status().proposer is None)
+    options = ("--after-round=1", "--lost=1", "--lost=2")
+    assert "from a copy of its peer.key" in network.recover(3, *options, "--timeout=1", exit_code=1)
+    shutil.copytree(backup_path, paths[0])
+    network.start_peers([0], is_ready=False)
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+    network.recover(0, *options)
+    network.run_round([0, *range(3, 10)], 2, 2)
+    assert network.read_label(0, 1) == 1
+
+
 def test_labels_and_tally_survive_two_of_three_disks(start_fleet):
     network = start_fleet(3, 10)
     wait_until(lambda: network.clients[2].get_status().first_missing_round is None)

@@ -75,5 +75,10 @@ class RecoveryRoute:
                 "runs; recover without it, then remove it with `tallynet membership revoke`"
             )
         if not self._peer.is_proposer_candidate:
+            if status.proposer is None:
+                return (
+                    f"peer {status.peer} cannot propose, and reaches no registered server; start "
+                    "one at its address, from a copy of its peer.key, peer.json and genesis.msgpack"
+                )
             return f"peer {status.peer} cannot propose; use a server such as peer {status.proposer}"
         return ""
