@@ -21,8 +21,10 @@ from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 
 ARCHIVE_NAME = "networks.tar.xz"
 ANSWERS_NAME = "answers.json"
+REMOVAL_ARCHIVE_NAME = "removal.tar.xz"
+REMOVAL_ANSWERS_NAME = "removal-answers.json"
 # The genesis contains the peers' ports, so they are fixed. API ports follow at an offset.
-FIRST_PORTS = {"cells": 20_100, "text": 20_200, "sleep": 20_300}
+FIRST_PORTS = {"cells": 20_100, "text": 20_200, "sleep": 20_300, "removal": 20_400}
 API_PORT_OFFSET = 50
 PROBE_COUNT = 120
 CLASS_COUNT = 40

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.genesis import Removal
@@ -11,6 +12,7 @@ from tallynet.protocol.messages.membership import RemovalReply
 from tallynet.protocol.services.membership.removal_policy import (
     collect_confirmed_indices,
     collect_indices,
+    find_unsigned_leaving_peers,
 )
 from tallynet.protocol.services.membership.requested_batches import RequestedBatch
 
@@ -92,11 +94,18 @@ class RemovalBatches:
     def describe_removals(self) -> PendingRemovals | None:
         """Count all that wait, here or in the chain. The state is that of the newest batch."""
         self.discard_removals()
-        peers = PeerSet.from_indices(self._history.keyring.accepted_removals)
+        unsigned = find_unsigned_leaving_peers(self._history)
+        peers = PeerSet.from_indices(self._history.keyring.accepted_removals) | unsigned
         for batch in self._batches:
             peers |= batch.peers
         if peers == NO_PEERS:
             return None
+        if unsigned and not self._batches:
+            reason = (
+                f"an earlier release has begun the removal of {format_peers(unsigned)}, but has "
+                "not stored its signature. Run `tallynet membership submit` again"
+            )
+            return PendingRemovals(len(peers), "blocked", reason)
         reason = "a decision has recorded them, and the other peers first copy their data"
         if not self._batches:
             return PendingRemovals(len(peers), "accepted", reason)

@@ -57,6 +57,14 @@ def collect_confirmed_indices(removals: Iterable[Removal]) -> PeerSet:
     return collect_indices(removal for removal in removals if removal.is_loss_confirmed)
 
 
+def find_unsigned_leaving_peers(history: History) -> PeerSet:
+    """Return the servers whose removal a decision of format 2 or 3 has begun.
+
+    Those decisions lack the signed removal. The servers keep leaving until it is submitted again.
+    """
+    return history.epoch.layout.leaving - PeerSet.from_indices(history.keyring.accepted_removals)
+
+
 def describe_duplicate_index(index: int) -> str:
     return (
         f"index {index} was issued twice. One of the two devices cannot join, and needs no "
@@ -85,6 +93,7 @@ class RemovalPolicy:
         self._epoch = history.epoch
         self._registry = history.epoch.registry
         self._accepted = history.keyring.accepted_removals
+        self._unsigned = find_unsigned_leaving_peers(history)
         self._unreachable_since_acceptance = history.keyring.unreachable_since_acceptance
 
     def plan_removals(
@@ -94,7 +103,7 @@ class RemovalPolicy:
         fleet: FleetState,
     ) -> RemovalPlan:
         """An earlier batch has priority. A refused one has no effect."""
-        if not (batches or self._accepted):
+        if not (batches or self._accepted or self._unsigned):
             return RemovalPlan()
         joined = collect_indices(member for member in joins if not member.is_intermittent)
         confirmed = collect_confirmed_indices(self._accepted.values())
@@ -123,14 +132,15 @@ class RemovalPolicy:
         )
         applied = self._select_applicable(pending, confirmed, joined, fleet)
         pending -= applied
+        leaving = (pending | self._unsigned) - applied
         # These cost nothing, and would otherwise keep their devices from an answer.
         applied |= collect_indices(granted) - self._registry.indices
         # While no other server is reachable, the leaving ones must hold the new votes.
-        has_successor = (self._servers & fleet.reachable) - applied - pending
+        has_successor = (self._servers & fleet.reachable) - applied - leaving
         return RemovalPlan(
             tuple(removals[index] for index in applied),
             tuple(removals[index] for index in pending & recorded),
-            pending & self._servers if has_successor else NO_PEERS,
+            leaving & self._servers if has_successor else NO_PEERS,
             refusals,
             self._explain_delay(pending, confirmed, joined, fleet),
             bool(pending and has_successor) and self._is_layout_outdated(pending, fleet.reachable),
@@ -154,7 +164,7 @@ class RemovalPolicy:
 
     def _has_most_servers(self, peers: PeerSet, pending: PeerSet) -> bool:
         """Otherwise the shares of an outage's few survivors would be the only copies."""
-        remaining = self._servers - pending
+        remaining = self._servers - pending - self._unsigned
         return 2 * len(peers & remaining) > len(remaining)
 
     def _is_layout_outdated(self, pending: PeerSet, reachable: PeerSet) -> bool:
