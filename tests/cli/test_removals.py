@@ -20,6 +20,7 @@ from tallynet.protocol.interface import Table
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.services.membership import removal_batches
 from tallynet.runtime.api.bodies import MemberEntry
+from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
 from tests.cli.test_membership import create_request, run_operator_command
 from tests.cluster.support import (
@@ -263,3 +264,23 @@ def test_enrollment_directory_lists_a_later_server(sleeping_fleet, tmp_path, fre
         run_command("membership", "sign", enroller, request, "--output", output_path, *options)
 
     assert [m.index for m in read_document(output_path, Certificates).contacts] == [6]
+
+
+def test_device_that_is_signed_offline_joins_through_a_removed_server(
+    sleeping_fleet, tmp_path, free_ports
+):
+    enroller, path, phone = tmp_path / "enroller", tmp_path / "output.json", tmp_path / "phone"
+    run_command("keys", "add", sleeping_fleet.directory, enroller, "--capacity=2", "--output", path)
+    run_command("keys", "submit", sleeping_fleet.get_peer_directory(sleeping_fleet.peers[0]), path)
+    request = create_request(phone, free_ports[2], "--intermittent", "--outbound-only")
+    with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]) as client:
+        output = submit_removals(sleeping_fleet, tmp_path / "server", 0)
+        assert "enrollment key for peers from 4 may know no server" in output
+        wait_until(lambda: client.get_members().removed)
+        run_command("membership", "sign", enroller, request, "--output", path)
+        run_command("membership", "install", phone, path)
+        with EmbeddedPeer(phone) as peer:
+            assert peer.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == 5
+
+    run_command("membership", "install", phone, path)
+    assert [contact.index for contact in load_peer_directory(phone).contacts] == [6]

@@ -18,7 +18,12 @@ from tallynet.cli.signing import check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
-from tallynet.cluster.removals import find_unavailable_peers, list_stranded_peers, submit_batch
+from tallynet.cluster.removals import (
+    find_unavailable_peers,
+    list_stranded_enrollment_keys,
+    list_stranded_peers,
+    submit_batch,
+)
 from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Removal
@@ -144,6 +149,14 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
             "A removed server tells a device its successors, so keep one running until each has "
             "voted again. Otherwise the device needs `tallynet membership install` with new "
             "certificates.",
+            err=True,
+        )
+    for first_index in list_stranded_enrollment_keys(listing, indices, unavailable):
+        click.echo(
+            f"Warning: the directory of the enrollment key for peers from {first_index} may know "
+            "no server that stays available, and then neither do the devices that it signs. Run "
+            "`tallynet membership sign --peer PEER_DIRECTORY` there once, and keep a removed "
+            "server running until the devices that it has signed before have joined.",
             err=True,
         )
     leaving = submit_batch(client, removals, listing, timeout)

@@ -22,6 +22,7 @@ from tallynet.runtime.directory import (
     STATE_NAME,
     create_peer_directory,
     load_peer_directory,
+    read_contacts,
 )
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import (
@@ -87,7 +88,7 @@ def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
 def install_certificate(peer_directory: Path, certificates: Certificates) -> Member:
     """Complete a directory from `create_request`, so that `tallynet peer run` joins the network.
 
-    In a directory that is complete, replace the contacts, and a certificate that was renewed.
+    In a directory that is complete, add the contacts, and replace a certificate that was renewed.
     """
     if (peer_directory / CONFIG_NAME).exists():
         directory = load_peer_directory(peer_directory)
@@ -129,9 +130,12 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
 
 
 def _write_contacts(peer_directory: Path, certificates: Certificates) -> None:
+    """The peer's other contacts stay: an offline signer may know fewer servers than the peer."""
     for contact in certificates.contacts:
         _find_proof(certificates, contact)
-    write_document(peer_directory / CONTACTS_NAME, certificates.contacts)
+    indices = {contact.index for contact in certificates.contacts}
+    others = (contact for contact in read_contacts(peer_directory) if contact.index not in indices)
+    write_document(peer_directory / CONTACTS_NAME, [*certificates.contacts, *others])
 
 
 def _find_proof(certificates: Certificates, member: Member) -> KeyOrders:

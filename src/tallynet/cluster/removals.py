@@ -94,11 +94,8 @@ def list_stranded_peers(
     A device knows the first peers, the servers that were signed before it, and those that joined
     in a round before one in which it has voted.
     """
-    servers = [m for m in members if not (m.outbound_only or m.intermittent)]
-    remaining = [server for server in servers if server.index not in indices]
-    if len(remaining) in (0, len(servers)):
+    if (available := _list_available_servers(members, indices, unavailable_peers)) is None:
         return []
-    available = [server for server in remaining if server.index not in unavailable_peers]
     lowest_index = min((server.index for server in available), default=math.inf)
     first_round = min((server.first_round for server in available), default=math.inf)
     return [
@@ -109,6 +106,32 @@ def list_stranded_peers(
         and lowest_index >= max(first_peer_count, member.index)
         and (member.last_round or 0) <= first_round
     ]
+
+
+def list_stranded_enrollment_keys(
+    listing: MemberList,
+    indices: Collection[int],
+    unavailable_peers: Collection[int],
+) -> list[int]:
+    """Return the first index of each key whose directory may know no server that stays available.
+
+    The directory knows the first peers, and the servers that were signed before its key.
+    """
+    if (available := _list_available_servers(listing.members, indices, unavailable_peers)) is None:
+        return []
+    lowest_index = min((server.index for server in available), default=math.inf)
+    return [index for index in listing.enrollment_first_indices if index <= lowest_index]
+
+
+def _list_available_servers(
+    members: list[MemberEntry], indices: Collection[int], unavailable_peers: Collection[int]
+) -> list[MemberEntry] | None:
+    """Return None if the removal of `indices` leaves all servers, or none."""
+    servers = [m for m in members if not (m.outbound_only or m.intermittent)]
+    remaining = [server for server in servers if server.index not in indices]
+    if len(remaining) in (0, len(servers)):
+        return None
+    return [server for server in remaining if server.index not in unavailable_peers]
 
 
 def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired: bool) -> None:

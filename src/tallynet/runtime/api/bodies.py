@@ -87,6 +87,7 @@ class MemberList(Struct, frozen=True):
     height: int = 0  # the list reflects the decisions below it
     leaving: list[int] = []  # members whose removal a decision has accepted
     removed: list[int] = []
+    enrollment_first_indices: list[int] = []  # of the range of each unrevoked enrollment key
 
 
 class CohortAttendance(Struct, frozen=True, kw_only=True):

@@ -48,6 +48,7 @@ class FleetRoutes:
         members = self._peer.registry.members  # a decision between two steps does not change it
         leaving = sorted(self._peer.keyring.accepted_removals)
         removed = sorted(self._peer.registry.removed)
+        first_indices = [order.first_index for order in self._peer.keyring.enrollment_orders]
         last_rounds: dict[int, int] = {}
         for number, peers in self._last_voters.items():
             last_rounds |= dict.fromkeys(peers, number)
@@ -67,8 +68,9 @@ class FleetRoutes:
             )
             if count % _MEMBERS_PER_STEP == 0:
                 await asyncio.sleep(0)
+        height = status.undecided_height
         return build_json_response(
-            MemberList(status.last_final_round, entries, status.undecided_height, leaving, removed)
+            MemberList(status.last_final_round, entries, height, leaving, removed, first_indices)
         )
 
     async def get_attendance(self, request: Request) -> Response:
