@@ -5,10 +5,12 @@ from pathlib import Path
 import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
+from tallynet.cli.signing import wait_for_status
 from tallynet.client import Client
-from tallynet.cluster.recovery import recover_network
+from tallynet.cluster.recovery import recover_network, repeat_reverted_removals
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
+from tallynet.formatting import format_peers
 
 
 @click.command("recover")
@@ -47,7 +49,9 @@ def recover_without_quorum(
             f"nothing was changed. The last final round of this peer is {last_round}. If a stopped "
             "peer or a lost disk had later ones, a recovery decides them again, with other labels. "
             f"It aborts the open attempt of round {last_round + 1}, and gives up the votes, labels "
-            f"and tallies that no remaining peer has.{removal} To accept that, add "
+            "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
+            "repeats the removals that the ledger has seen in a decision; other changes of keys "
+            f"and members that no remaining peer has are reverted.{removal} To accept that, add "
             f"--after-round {last_round}"
         )
     if recover_network(directory, client, lost_peers, timeout):
@@ -59,3 +63,10 @@ def recover_without_quorum(
         )
     else:
         click.echo("The network has a quorum, and needs no recovery.")
+    wait_for_status(client, lambda status: status.state == "ready", timeout)
+    if missing := repeat_reverted_removals(directory, client, timeout):
+        click.echo(
+            f"Warning: the removal of {format_peers(missing)} is signed, but is in no decision. If "
+            "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
+            err=True,
+        )

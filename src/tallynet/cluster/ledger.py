@@ -30,6 +30,22 @@ class Ledger(Struct):
     pending_orders: list[KeyOrder] = []  # signed, and in none of them
     accepted_removals: list[Removal] = []  # by those decisions, and not applied
     applied_removal_indices: set[int] = set()  # by those decisions
+    merged_hash: bytes = b""  # of the decision at `merged_height`; earlier releases stored none
+    # A decision had accepted or applied their removal, and none since the last `reset_chain` has.
+    reverted_removal_indices: set[int] = set()
+
+    @property
+    def decided_removal_indices(self) -> set[int]:
+        """The peers whose removal was in any merged decision, also of an abandoned chain."""
+        accepted = {removal.index for removal in self.accepted_removals}
+        return accepted | self.applied_removal_indices | self.reverted_removal_indices
+
+    def reset_chain(self, first_keyring: Keyring) -> None:
+        """Prepare to merge a chain from its first decision. All signed changes stay."""
+        self.pending_orders = list(self.build_keyring(first_keyring).orders)
+        self.reverted_removal_indices = self.decided_removal_indices
+        self.applied_orders, self.accepted_removals, self.applied_removal_indices = [], [], set()
+        self.merged_height, self.merged_hash = 0, b""
 
     def merge_decision(self, decision: Decision) -> None:
         """Add the changes of a decision, whose signatures the caller has verified."""
@@ -41,12 +57,14 @@ class Ledger(Struct):
             self.joins = [*(m for m in self.joins if m.index not in keys), *decision.joins]
         applied_indices = {removal.index for removal in decision.removals}
         self.applied_removal_indices |= applied_indices
-        self.removed_indices |= applied_indices | {r.index for r in decision.accepted_removals}
+        decided_indices = applied_indices | {r.index for r in decision.accepted_removals}
+        self.removed_indices |= decided_indices
+        self.reverted_removal_indices -= decided_indices
         accepted = (*self.accepted_removals, *decision.accepted_removals)
         self.accepted_removals = [r for r in accepted if r.index not in applied_indices]
         self.applied_orders += decision.key_orders
         self.pending_orders = [o for o in self.pending_orders if o not in decision.key_orders]
-        self.merged_height = decision.height
+        self.merged_height, self.merged_hash = decision.height, decision.compute_hash()
 
     def find_next_index(self, indices: range) -> int:
         """Other keys issue the indices outside `indices`."""

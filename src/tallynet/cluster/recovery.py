@@ -7,10 +7,13 @@ from pathlib import Path
 from tallynet.client import ApiError, Client
 from tallynet.cluster.decisions import RemovalReader
 from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.removals import submit_batch
 from tallynet.cluster.signer import sign_as_operator
+from tallynet.cluster.signing import sign_removals
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
+from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.runtime.api.bodies import RecoveryRequest
@@ -41,8 +44,41 @@ def recover_network(
                 break
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
     if has_advanced := height > status.undecided_height:
+        _require_key_orders(client, key_orders)
         _require_removals(client, set(indices))
     return has_advanced
+
+
+def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: float) -> set[int]:
+    """Submit each removal that the ledger has seen in a decision, and that the chain lacks.
+
+    They take the usual path, since restored disks can lack what a server had handed over. Return
+    the other peers whose signed removal the chain lacks: the network may have refused it.
+    """
+    ledger = read_ledger(directory)
+    if not ledger.removed_indices:
+        return set()
+    listing = client.get_members()
+    missing = ledger.removed_indices.difference(listing.removed, listing.leaving)
+    if reverted := missing & ledger.decided_removal_indices:
+        try:
+            removals = sign_removals(directory, sorted(reverted), force=True)
+            submit_batch(client, removals, listing, timeout_seconds)
+        except (OperatorError, OSError) as error:
+            raise OperatorError(
+                f"the network has a quorum, but the recovery has reverted the removal of "
+                f"{format_peers(reverted)}, and repeating it has failed: {error}"
+            ) from error
+    return missing - reverted
+
+
+def _require_key_orders(client: Client, key_orders: list[KeyOrder]) -> None:
+    """An adopted proposal, which lacks them, can restore the quorum."""
+    if key_orders and client.get_status().key_sequence < key_orders[-1].sequence:
+        raise OperatorError(
+            "the network has a quorum again, but lacks key orders of the ledger; finish with "
+            "`tallynet keys list --output` and `keys submit`, then repeat this command"
+        )
 
 
 def _require_removals(client: Client, lost_peers: set[int]) -> None:

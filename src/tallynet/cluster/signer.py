@@ -147,6 +147,10 @@ def _merge_decisions(
                 f"{explain_status(status)}"
             )
     if (client := client or _find_running_peer(directory)) is not None:
+        if ledger.merged_height:  # a recovery can have abandoned the chain that the ledger has
+            last_merged = next(iterate_decisions(client, ledger.merged_height - 1), None)
+            if last_merged is None or last_merged.compute_hash() != ledger.merged_hash:
+                ledger.reset_chain(first_keyring)
         for decision in iterate_decisions(client, ledger.merged_height):
             claims = list_claims(ledger.build_applied_keyring(first_keyring), [decision])
             if not all(keyring.is_authorized(change) for keyring, change in claims):

@@ -47,9 +47,9 @@ class RecoveryRoute:
         return build_json_response(RecoveryResult(height))
 
     def _verify_request(self, body: RecoveryRequest) -> RecoveryPlan:
-        """A restored chain can predate the rotation to the key that has signed `body`."""
+        """A restored chain can predate a revocation, or the rotation to the key of `body`."""
         keyring, order = self._peer.keyring, body.order
-        key_orders = () if keyring.is_authorized(order) else keyring.select_orders(body.key_orders)
+        key_orders = keyring.select_orders(body.key_orders)
         keyring = keyring.apply_orders(key_orders)
         if not (keyring.is_authorized(order) and all(map(keyring.is_authorized, body.removals))):
             raise ApiError(422, "invalid_signature", "the operator has not signed this recovery")

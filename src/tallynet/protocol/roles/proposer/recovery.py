@@ -32,7 +32,7 @@ class RecoveryPlan:
 
     lost_peers: PeerSet
     removals: tuple[Removal, ...]
-    key_orders: KeyOrders  # those that the chain needs before it can verify the removals
+    key_orders: KeyOrders  # those that the chain lacks; the removals are verified after them
 
 
 class Recovery:

@@ -1,0 +1,82 @@
+"""Key orders and removals that only the chain that a recovery abandons has."""
+
+import shutil
+
+import pytest
+
+from tallynet.cluster.ledger import read_ledger
+from tests.cli.test_membership import create_request
+from tests.cluster.support import run_command
+from tests.operations.test_restores import Network, back_up_peers, restore_path
+
+SERVERS = range(3)
+UNUSED_PORT = 5000  # of a device that never runs
+
+
+@pytest.fixture
+def network(create_running_cluster, tmp_path):
+    """Three servers with a backup after round 1, and the signed device 3, which has not joined."""
+    network = Network(create_running_cluster(len(SERVERS), straggler_timeout_seconds=1.0))
+    network.run_round(SERVERS, 1, 1)
+    request = create_request(tmp_path / "device", UNUSED_PORT)
+    run_command("membership", "sign", network.directory, request, "--output", tmp_path / "out.json")
+    back_up_peers(network, SERVERS, tmp_path / "backup")
+    return network
+
+
+def submit_change(network, tmp_path, group, command, *arguments):
+    path = tmp_path / "change.json"
+    run_command(group, command, network.directory, *arguments, "--output", path)
+    run_command(group, "submit", network.get_path(0), path)
+
+
+def list_key_orders(network):
+    """The command also merges the decisions into the ledger."""
+    return run_command("keys", "list", network.directory, "--peer", network.get_path(0))
+
+
+def restore_and_recover(network, tmp_path):
+    network.stop_peers(SERVERS)
+    for index in SERVERS:
+        backup_path = tmp_path / "backup" / str(index) / "state"
+        restore_path(backup_path, network.get_path(index) / "state", is_in_place=False)
+    network.start_peers(SERVERS, is_ready=False)
+    return network.recover(0, "--after-round=1")
+
+
+def test_signing_continues_after_a_recovery_has_abandoned_a_merged_order(network, tmp_path):
+    submit_change(network, tmp_path, "keys", "add", tmp_path / "enroller")
+    list_key_orders(network)
+    network.run_round(SERVERS, 2, 2)
+    list_key_orders(network)
+    restore_and_recover(network, tmp_path)
+    submit_change(network, tmp_path, "keys", "rotate")
+    network.run_round(SERVERS, 2, 3)
+
+    assert "not seen in a decision" not in list_key_orders(network)
+    assert len(read_ledger(network.directory).applied_orders) == 2
+
+
+def test_recovery_keeps_an_enrollment_key_revoked(network, tmp_path):
+    submit_change(network, tmp_path, "keys", "add", tmp_path / "enroller")
+    shutil.rmtree(tmp_path / "backup")
+    back_up_peers(network, SERVERS, tmp_path / "backup")
+    key_id = list_key_orders(network).split("enrollment key ")[1][:16]
+    submit_change(network, tmp_path, "keys", "revoke", key_id)
+    sequence = network.clients[0].get_status().key_sequence
+
+    restore_and_recover(network, tmp_path)
+
+    assert network.clients[0].get_status().key_sequence == sequence
+
+
+@pytest.mark.parametrize("is_merged", [True, False])
+def test_recovery_repeats_or_names_a_reverted_removal(network, tmp_path, is_merged):
+    submit_change(network, tmp_path, "membership", "revoke", 3)
+    if is_merged:
+        list_key_orders(network)
+
+    output = restore_and_recover(network, tmp_path)
+
+    assert network.clients[0].get_members().removed == [3] * is_merged
+    assert ("the removal of peer 3 is signed, but is in no decision" in output) != is_merged
