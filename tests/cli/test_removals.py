@@ -19,7 +19,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Table
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.services.membership import removal_batches
-from tallynet.runtime.api.bodies import MemberEntry
+from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry
 from tallynet.runtime.directory import load_peer_directory
 from tallynet.runtime.documents import read_document
 from tests.cli.test_membership import create_request, run_operator_command
@@ -142,6 +142,24 @@ def test_device_is_stranded_if_it_can_know_no_remaining_server(removed, last_rou
     members.append(build_entry(4, 5, is_phone=True))  # its certificates list peer 3
 
     assert list_stranded_peers(members, removed, first_peer_count=3) == [2] * is_stranded
+
+
+@pytest.mark.parametrize(("phone_index", "is_stranded"), [(2, True), (5, False), (11, True)])
+def test_server_of_an_enrollment_key_is_known_only_in_its_range(phone_index, is_stranded):
+    common_fields = {"host": "", "port": 0, "cohort": "", "outbound_only": False}
+    members = [
+        MemberEntry(
+            index=index,
+            intermittent=index == phone_index,
+            first_round=1,
+            last_round=None,
+            **common_fields,
+        )
+        for index in (0, 3, phone_index)
+    ]
+    keys = [EnrollmentKeyEntry(1, 11, is_revoked=False)]
+
+    assert list_stranded_peers(members, [0], 1, (), keys) == [phone_index] * is_stranded
 
 
 def test_server_stays_a_contact_until_a_decision_has_removed_it(
@@ -275,7 +293,7 @@ def test_device_that_is_signed_offline_joins_through_a_removed_server(
     request = create_request(phone, free_ports[2], "--intermittent", "--outbound-only")
     with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]) as client:
         output = submit_removals(sleeping_fleet, tmp_path / "server", 0)
-        assert "enrollment key for peers from 4 may know no server" in output
+        assert "enrollment key for peers 4 to 5 may know no server" in output
         wait_until(lambda: client.get_members().removed)
         run_command("membership", "sign", enroller, request, "--output", path)
         run_command("membership", "install", phone, path)

@@ -142,7 +142,8 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     listing, indices = client.get_members(), {removal.index for removal in removals}
     first_peer_count = len(read_genesis(peer_directory).members)
     unavailable = find_unavailable_peers(client, listing)
-    if stranded := list_stranded_peers(listing.members, indices, first_peer_count, unavailable):
+    members, keys = listing.members, listing.enrollment_keys
+    if stranded := list_stranded_peers(members, indices, first_peer_count, unavailable, keys):
         click.echo(
             f"Warning: {format_peers(stranded)} may know only the servers that this batch removes, "
             "and others that are unreachable or leaving. "
@@ -151,12 +152,12 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
             "certificates.",
             err=True,
         )
-    for first_index in list_stranded_enrollment_keys(listing, indices, unavailable):
+    for key in list_stranded_enrollment_keys(listing, indices, unavailable):
         click.echo(
-            f"Warning: the directory of the enrollment key for peers from {first_index} may know "
-            "no server that stays available, and then neither do the devices that it signs. Run "
-            "`tallynet membership sign --peer PEER_DIRECTORY` there once, and keep a removed "
-            "server running until the devices that it has signed before have joined.",
+            f"Warning: the enrollment key for peers {key.first_index} to {key.stop_index - 1} may "
+            "know no server that stays available, like the devices that it signs. In its "
+            "directory, run `tallynet membership sign --peer PEER_DIRECTORY` once, and keep a "
+            "removed server running until the devices that it has signed before have joined.",
             err=True,
         )
     leaving = submit_batch(client, removals, listing, timeout)

@@ -3,16 +3,17 @@
 import contextlib
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from tallynet.client import ApiError, Client
+from tallynet.consensus.peer_set import MAX_PEER_INDEX, NO_PEERS, PeerSet
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.services.membership.removal_policy import collect_confirmed_indices
-from tallynet.runtime.api.bodies import MemberEntry, MemberList, PeerStatus
+from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry, MemberList, PeerStatus
 
 POLL_SECONDS = 0.1
 
@@ -88,39 +89,60 @@ def list_stranded_peers(
     indices: Collection[int],
     first_peer_count: int,
     unavailable_peers: Collection[int] = (),
+    enrollment_keys: Sequence[EnrollmentKeyEntry] = (),
 ) -> list[int]:
     """Return the devices that may know no server outside `indices` and `unavailable_peers`.
 
-    A device knows the first peers, the servers that were signed before it, and those that joined
+    A device knows the first peers, the contacts of its certificates, and the servers that joined
     in a round before one in which it has voted.
     """
     if (available := _list_available_servers(members, indices, unavailable_peers)) is None:
         return []
-    lowest_index = min((server.index for server in available), default=math.inf)
+    if any(server.index < first_peer_count for server in available):
+        return []
+    informed = _find_indices_with_contacts(available, enrollment_keys)
     first_round = min((server.first_round for server in available), default=math.inf)
-    return [
+    devices = PeerSet.from_indices(
         member.index
         for member in members
         if (member.outbound_only or member.intermittent)
         and member.index not in indices
-        and lowest_index >= max(first_peer_count, member.index)
         and (member.last_round or 0) <= first_round
-    ]
+    )
+    return list(devices - informed)
 
 
 def list_stranded_enrollment_keys(
-    listing: MemberList,
-    indices: Collection[int],
-    unavailable_peers: Collection[int],
-) -> list[int]:
-    """Return the first index of each key whose directory may know no server that stays available.
-
-    The directory knows the first peers, and the servers that were signed before its key.
-    """
+    listing: MemberList, indices: Collection[int], unavailable_peers: Collection[int]
+) -> list[EnrollmentKeyEntry]:
+    """Return the unrevoked keys whose directories may know no server that stays available."""
     if (available := _list_available_servers(listing.members, indices, unavailable_peers)) is None:
         return []
-    lowest_index = min((server.index for server in available), default=math.inf)
-    return [index for index in listing.enrollment_first_indices if index <= lowest_index]
+    informed = _find_indices_with_contacts(available, listing.enrollment_keys)
+    return [
+        key
+        for key in listing.enrollment_keys
+        if not (key.is_revoked or key.stop_index - 1 in informed)
+    ]
+
+
+def _find_indices_with_contacts(
+    servers: list[MemberEntry], enrollment_keys: Sequence[EnrollmentKeyEntry]
+) -> PeerSet:
+    """Return the indices whose certificates list one of `servers`, even if signed offline.
+
+    An enrollment directory copies the operator's ledger when its range is reserved. A server that
+    it signs is known only to the higher indices of that range.
+    """
+    informed, operator_servers = NO_PEERS, PeerSet.from_indices(m.index for m in servers)
+    for key in enrollment_keys:
+        key_servers = operator_servers & PeerSet.from_range(key.first_index, key.stop_index)
+        if key_servers:
+            informed |= PeerSet.from_range(key_servers.get_lowest(), key.stop_index)
+            operator_servers -= key_servers
+    if operator_servers:
+        informed |= PeerSet.from_range(operator_servers.get_lowest(), MAX_PEER_INDEX + 1)
+    return informed
 
 
 def _list_available_servers(

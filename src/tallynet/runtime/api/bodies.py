@@ -79,6 +79,14 @@ class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):
     last_round: int | None  # the last final round that counts its vote
 
 
+class EnrollmentKeyEntry(Struct, frozen=True):
+    """The key signs the indices from `first_index` to `stop_index - 1`."""
+
+    first_index: int
+    stop_index: int
+    is_revoked: bool
+
+
 class MemberList(Struct, frozen=True):
     """The registered peers, by index."""
 
@@ -87,7 +95,7 @@ class MemberList(Struct, frozen=True):
     height: int = 0  # the list reflects the decisions below it
     leaving: list[int] = []  # members whose removal a decision has accepted
     removed: list[int] = []
-    enrollment_first_indices: list[int] = []  # of the range of each unrevoked enrollment key
+    enrollment_keys: list[EnrollmentKeyEntry] = []
 
 
 class CohortAttendance(Struct, frozen=True, kw_only=True):

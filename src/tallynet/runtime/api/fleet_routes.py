@@ -5,7 +5,13 @@ import time
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision, Final
-from tallynet.runtime.api.bodies import Attendance, CohortAttendance, MemberEntry, MemberList
+from tallynet.runtime.api.bodies import (
+    Attendance,
+    CohortAttendance,
+    EnrollmentKeyEntry,
+    MemberEntry,
+    MemberList,
+)
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
 from tallynet.runtime.api.parameters import parse_timeout
 from tallynet.runtime.api.remedies import explain_status
@@ -48,7 +54,12 @@ class FleetRoutes:
         members = self._peer.registry.members  # a decision between two steps does not change it
         leaving = sorted(self._peer.keyring.accepted_removals)
         removed = sorted(self._peer.registry.removed)
-        first_indices = [order.first_index for order in self._peer.keyring.enrollment_orders]
+        orders, unrevoked = self._peer.keyring.orders, set(self._peer.keyring.enrollment_orders)
+        keys = [
+            EnrollmentKeyEntry(order.first_index, order.stop_index, order not in unrevoked)
+            for order in orders
+            if order.action == "enroll"
+        ]
         last_rounds: dict[int, int] = {}
         for number, peers in self._last_voters.items():
             last_rounds |= dict.fromkeys(peers, number)
@@ -70,7 +81,7 @@ class FleetRoutes:
                 await asyncio.sleep(0)
         height = status.undecided_height
         return build_json_response(
-            MemberList(status.last_final_round, entries, height, leaving, removed, first_indices)
+            MemberList(status.last_final_round, entries, height, leaving, removed, keys)
         )
 
     async def get_attendance(self, request: Request) -> Response:
