@@ -25,3 +25,7 @@ decision still lists as reachable. Each repeated confirmation takes a decision, 
 
 `tests/simulation/test_removals.py`: `test_server_that_has_answered_after_the_confirmation_of_its_loss_hands_over` and
 `test_void_confirmation_is_renewed_only_by_a_new_submission`.
+
+On real processes with a slow uplink, the paused server stayed registered in 10 of 10 runs. In 9, its handover then finished and every tally
+was readable. In the first, on an overloaded machine, it had not finished 120 s after the pause. That run kept no logs, and 150 simulated
+runs did not repeat it.
