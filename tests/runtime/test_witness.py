@@ -103,6 +103,17 @@ async def test_backup_of_an_earlier_release_is_a_restore(peer_path, restored_nam
         shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
 
 
+@pytest.mark.xfail(strict=True, reason="disk-52: the files equal those of a move before an upgrade")
+@run_async
+async def test_backup_of_an_earlier_release_is_a_restore_on_another_host(peer_path):
+    for path in (peer_path, peer_path.with_name("replacement")):
+        shutil.copytree(STORED_PEER_PATH / "state", path / "state")
+        with contextlib.closing(open_storage(path / "state", STORED_OWNER)) as storage:
+            storage.attach_witness(SERVER)
+            await write_batch(storage, WriteBatch(ROWS, {}))
+    assert storage.origin is DiskOrigin.RESTORED
+
+
 @run_async
 async def test_peer_starts_if_it_may_write_only_to_its_state(peer_path, monkeypatch):
     open_file = os.open
