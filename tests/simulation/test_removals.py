@@ -359,7 +359,7 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="min-50: no poll shows that an intermittent peer runs")
+@pytest.mark.xfail(strict=True, reason="min-51: no poll shows that an intermittent peer runs")
 def test_running_phone_is_removed_without_a_confirmation():
     members = [build_member(index, is_intermittent=index > 0) for index in range(4)]
     simulation = start_network(members, FIXED_RATES)

@@ -1,4 +1,4 @@
-# min-50: the removal of a running phone is refused
+# min-51: the removal of a running phone is refused
 
 ## Found
 
