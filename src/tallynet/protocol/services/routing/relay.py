@@ -207,6 +207,8 @@ class Relay:
         elif position == current.position:
             current.send_reply = send_reply
             current.expiry = self._clock.now + self._timing.demand_lease_seconds
+            if not message.fallback_count:
+                self._stop_fallbacks(current)
             self._pass_on_replies(current)
             self._clock.schedule_tick()
         elif request.ballot < current.ballot:
@@ -281,7 +283,20 @@ class Relay:
         last = self._broadcasts.get(ROOT_NODE)
         if last is None or last.pending_nodes or last.reply.higher_ballot is not None:
             return False
-        return not self._layout.fleet_rule.is_quorum(last.reply.responders, last.unreachable)
+        return not self._has_quorum(last)
+
+    def _has_quorum(self, broadcast: _Broadcast) -> bool:
+        return self._layout.fleet_rule.is_quorum(broadcast.reply.responders, broadcast.unreachable)
+
+    def _stop_fallbacks(self, broadcast: _Broadcast) -> None:
+        """Repeat the request with a `fallback_count` of 0, since the root has a quorum.
+
+        Each further server of a node tries the further servers of its children. So the time until
+        all have missed a stopped peer grows exponentially with the depth of the tree.
+        """
+        if broadcast.fallback_count:
+            broadcast.fallback_count, broadcast.retries = 0, self._detector.create_retries()
+            self._clock.schedule_check(self._clock.now)
 
     def _bypass_server(self, broadcast: _Broadcast, sender: int, reply: RelayReply) -> bool:
         """Give a child node to another server if `sender` has missed peers: it may lack links.
@@ -466,6 +481,9 @@ class Relay:
         broadcast.reply = broadcast.reply.merge(reply)
         if is_complete:
             broadcast.pending_nodes.discard(node)
+        is_poll_root = broadcast.node == ROOT_NODE and not broadcast.is_accept
+        if is_poll_root and broadcast.fallback_count and self._has_quorum(broadcast):
+            self._stop_fallbacks(broadcast)
         if broadcast.node == ROOT_NODE or not broadcast.pending_nodes:
             self._pass_on_replies(broadcast)
         else:
