@@ -243,3 +243,23 @@ def test_inconclusive_search_is_repeated_long_after_the_carry_timeout():
     simulation.network.lost_types = set()
 
     assert set(phones) <= simulation.wait_for_round(1, 150).counted.keys()
+
+
+def test_server_that_keeps_leaving_and_returning_does_not_extend_a_search_for_ever():
+    simulation, servers, phones = start_fleet(7, 2, straggler_timeout_seconds=2.0)
+    admit_votes(simulation, phones)
+    simulation.stop_peers(phones)
+    simulation.network.lost_types = {EvidenceReply, FragmentsReply}
+    abort_attempt(simulation, servers[0])
+    simulation.wait_for_catch_up(servers, TIMEOUT_SECONDS)
+    status = get_status(simulation, 0)
+    unstable_peer = max(set(servers) - {status.cell_leader, status.proposer})
+    submit_votes(simulation, servers)
+    period_seconds = TIMING.carry_timeout_seconds / 2
+    for _ in range(6):
+        simulation.scheduler.advance_time(period_seconds / 2)
+        cut = simulation.cut_off_peers([unstable_peer])
+        simulation.scheduler.advance_time(period_seconds / 2)
+        simulation.network.remove_cut(cut)
+
+    assert simulation.last_final_round == 1

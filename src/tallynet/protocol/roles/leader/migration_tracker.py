@@ -71,6 +71,8 @@ class MigrationTracker:
         self._carriers: dict[int, int] = {}  # by voter: the holder that searches or disperses
         self._failed_carriers: defaultdict[int, set[int]] = defaultdict(set)  # by voter
         self._replacement_time = -math.inf  # when stalled carriers were last replaced
+        self._repetition_time = -math.inf  # when failed searches were last voided
+        self._extension_deadline = -math.inf  # until which that restarts the timeout
         self._admitted: set[int] = set()
         self._concluded: set[int] = set()  # the voters whose search has had a result
         self._unproven: set[int] = set()  # those whose last search had silent sources
@@ -301,5 +303,17 @@ class MigrationTracker:
         for failure in self._failures.values():
             if failure.silent_sources & sources:
                 failure.repeat_time, failure.delay = -math.inf, 0.0
-                self._record_progress()
+                self._record_repetition()
         self._retries = self._detector.create_retries()
+
+    def _record_repetition(self) -> None:
+        """Restart the timeout, but only during the first timeout of a series of repetitions.
+
+        A peer with partial links can leave and return for ever, and must not keep the cell open.
+        """
+        now, timeout = self._clock.now, self._compute_timeout()
+        if now >= self._repetition_time + timeout:
+            self._extension_deadline = now + timeout
+        self._repetition_time = now
+        if now < self._extension_deadline:
+            self._record_progress()
