@@ -12,6 +12,7 @@ from tallynet.cli.main import main
 from tallynet.client import Client
 from tallynet.learning.text_task import read_text_task
 from tests.formats.networks import ARCHIVE_NAME
+from tests.learning.keyboard.support import create_task
 from tests.learning.test_training_loop import InMemoryPeer
 
 
@@ -45,6 +46,26 @@ def test_model_of_format_1_stops_voting_a_deleted_text(peer, model_name):
     peer.submit_vote = submit_vote
     assert "after round 2" in run_training("--checkpoint=new.npz", f"--model={model_name}")
     assert has_votes == [True, False]
+
+
+@pytest.mark.parametrize("model_name", ["count", "neural"])
+@pytest.mark.parametrize("is_format_1", [False, True])
+def test_training_resumes_while_its_text_is_deleted(peer, tmp_path, is_format_1, model_name):
+    options = ["--checkpoint=new.npz", f"--model={model_name}"]
+    if not is_format_1:
+        (task := create_task(tmp_path, Path("2.txt").read_text())).write_file(Path("new.task"))
+        peer.status = InMemoryPeer(task=task).status
+        peer.get_count_exponents = lambda *_: peer.get_labels().astype(np.int8)
+        options.append("--task=new.task")
+    has_votes = []
+    peer.submit_vote = lambda _, vote, *__: has_votes.append(bool(vote.max() >= 0))
+    assert "'typo.txt' does not exist" in run_training(*options, "--text=typo.txt")
+    assert "after round 1" in run_training(*options, "--rounds=1")
+    moved_path = Path("2.txt").rename("moved.txt")
+    assert "after round 2" in run_training(*options)
+    moved_path.rename("2.txt")
+    assert "after round 3" in run_training(*options, "--rounds=3")
+    assert has_votes == [True, False, True]
 
 
 def test_second_learner_is_refused_after_the_configuration_is_replaced(peer):

@@ -36,7 +36,7 @@ from tallynet.learning.keyboard.tokens import HELD_OUT_DIVISOR, MINIMUM_HELD_OUT
 from tallynet.learning.learner import State
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
-from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
+from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, TextWatcher, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
@@ -176,7 +176,13 @@ def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> 
 @learn.command("train")
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @task_option
-@text_option
+@click.option(
+    "--text",
+    "text_path",
+    type=click.Path(dir_okay=False, readable=False, path_type=Path),
+    required=True,
+    help="This peer's private text. It must be readable until the checkpoint exists.",
+)
 @click.option(
     "--checkpoint",
     "checkpoint_path",
@@ -204,6 +210,8 @@ def train_model(
     timeout: float | None,
 ) -> None:
     """Vote and learn through the peer of PEER_DIRECTORY. New text is read in every round."""
+    if not (os.path.exists(text_path) or os.path.exists(checkpoint_path)):
+        raise click.BadParameter(f"File '{text_path}' does not exist.", param_hint="'--text'")
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     client = Client.from_peer_directory(peer_directory)
     message = f"another `learn train` uses the peer in {peer_directory}; a peer has one vote"
@@ -212,6 +220,7 @@ def train_model(
     with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
         task = read_text_task(task_path)
         learner: Keyboard | NextWordModel
+        watcher: TextWatcher | None
         if isinstance(task, Task):
             learner, watcher = watch_format_1_text(
                 model_name, task, text_path, target_path.exists(), votes_on_every_probe
@@ -219,7 +228,9 @@ def train_model(
         elif votes_on_every_probe:
             raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
         else:
-            learner, watcher = create_keyboard(model_name, task, text_path), None
+            is_new = not target_path.exists()
+            learner = create_keyboard(model_name, task, text_path, requires_text=is_new)
+            watcher = None
         loop = TrainingLoop(
             learner,
             task,

@@ -17,17 +17,22 @@ from tallynet.learning.text_task import Vocabulary
 
 
 def create_keyboard(
-    model_name: str, task: KeyboardTask | Task, text_path: Path, checkpoint_path: Path | None = None
+    model_name: str,
+    task: KeyboardTask | Task,
+    text_path: Path,
+    checkpoint_path: Path | None = None,
+    requires_text: bool = True,
 ) -> Keyboard:
     if isinstance(task, Task):
         raise OperatorError("this needs a new task: the task file is of release 0.1")
     if model_name != "pretrained":
-        keyboard = (Keyboard if model_name == "count" else NeuralKeyboard)(task, text_path)
+        keyboard_type = Keyboard if model_name == "count" else NeuralKeyboard
+        keyboard = keyboard_type(task, text_path, requires_text=requires_text)
     else:
         import_torch("--model pretrained")
         from tallynet.learning.keyboard.pretrained import PretrainedKeyboard
 
-        keyboard = PretrainedKeyboard(task, text_path)
+        keyboard = PretrainedKeyboard(task, text_path, requires_text=requires_text)
     if checkpoint_path is not None:
         restore_checkpoint(checkpoint_path, keyboard, task.compute_digest())
     return keyboard
@@ -68,7 +73,7 @@ def watch_format_1_text(
         else:
             model.set_examples(examples)
 
-    watcher = TextWatcher(text_path, load_text)
+    watcher = TextWatcher(text_path, load_text, requires_text=not has_checkpoint)
     assert model is not None
     return model, watcher
 

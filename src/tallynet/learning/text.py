@@ -15,20 +15,31 @@ UNKNOWN_CLASS, START_CLASS = range(len(MARKERS))
 DEFAULT_MINIMUM_LABEL_VOTES = 3
 MAXIMUM_LINE_LENGTH = 2**24
 
+_UNREADABLE_MESSAGE = "using no private text until it is readable: %s"
 _logger = logging.getLogger(__name__)
 
 
 class TextWatcher:
     """Calls `load_text` with `path` when its content has changed, or None if it is unreadable.
 
-    The constructor makes the first call, and raises if `path` is unreadable.
+    The constructor makes the first call, and with `requires_text` raises if `path` is unreadable.
     """
 
-    def __init__(self, path: Path, load_text: Callable[[Path | None], None]) -> None:
+    def __init__(
+        self, path: Path, load_text: Callable[[Path | None], None], requires_text: bool = True
+    ) -> None:
         self._path = path.absolute()
         self._load_text = load_text
-        self._version: bytes | None = compute_file_version(path)  # None without a text
-        load_text(path)
+        self._version: bytes | None = None  # None without a text
+        try:
+            self._version = compute_file_version(path)
+            load_text(path)
+        except (OSError, OperatorError) as error:
+            if requires_text:
+                raise
+            _logger.warning(_UNREADABLE_MESSAGE, error)
+            self._version = None
+            load_text(None)
 
     @property
     def is_readable(self) -> bool:
@@ -42,7 +53,7 @@ class TextWatcher:
                 self._load_text(self._path)
                 self._version = version
         except (OSError, OperatorError) as error:
-            _logger.warning("using no private text until it is readable: %s", error)
+            _logger.warning(_UNREADABLE_MESSAGE, error)
             if self._version is not None:
                 self._load_text(None)
                 self._version = None

@@ -23,13 +23,15 @@ def describe_embedding(weights: State) -> Architecture:
 class FineTuningKeyboard(Keyboard, abc.ABC):
     """The rows of its bridge are the differences from `initial_weights["embedding"]`."""
 
-    def __init__(self, task: KeyboardTask, text_path: str | Path, initial_weights: State) -> None:
+    def __init__(
+        self, task: KeyboardTask, text_path: str | Path, initial_weights: State, requires_text: bool
+    ) -> None:
         self._initial_weights = initial_weights
         self.merged_changes = np.zeros_like(initial_weights["embedding"])
         # Fine-tuned on the present text: from the initial weights, and from the merged ones.
         self._local_weights: State | None = None
         self._merged_weights: State | None = None
-        super().__init__(task, text_path)
+        super().__init__(task, text_path, requires_text=requires_text)
 
     @abc.abstractmethod
     def _fine_tune(self, weights: State) -> State:

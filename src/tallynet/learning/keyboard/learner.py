@@ -107,15 +107,21 @@ class Keyboard:
     """
 
     def __init__(
-        self, task: KeyboardTask, text_path: str | Path, language_model: LanguageModel | None = None
+        self,
+        task: KeyboardTask,
+        text_path: str | Path,
+        language_model: LanguageModel | None = None,
+        *,
+        requires_text: bool = True,
     ) -> None:
+        """Without `requires_text`, `text_path` may be unreadable from the start."""
         self.task = task
         self._language_model = language_model and TruncatedModel(language_model, task.class_count)
         self._log = LabelLog()
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
         self._voted_checksums: Array = NO_CHECKSUMS
-        self._watcher = TextWatcher(Path(text_path), self._load_text)
+        self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
 
     @property
     def label_round(self) -> int:

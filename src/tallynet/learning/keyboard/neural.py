@@ -48,8 +48,10 @@ class _EmbeddingModel(WordFrequencies):
 
 
 class NeuralKeyboard(FineTuningKeyboard):
-    def __init__(self, task: KeyboardTask, text_path: str | Path) -> None:
-        super().__init__(task, text_path, _create_weights(task.class_count))
+    def __init__(
+        self, task: KeyboardTask, text_path: str | Path, *, requires_text: bool = True
+    ) -> None:
+        super().__init__(task, text_path, _create_weights(task.class_count), requires_text)
 
     def _fine_tune(self, weights: State) -> State:
         class_count, tokens = self.task.class_count, self._get_training_classes()

@@ -45,10 +45,12 @@ class DistilledNetwork(NamedTuple):
 class PretrainedKeyboard(FineTuningKeyboard):
     """Its base is the task's network."""
 
-    def __init__(self, task: KeyboardTask, text_path: str | Path) -> None:
+    def __init__(
+        self, task: KeyboardTask, text_path: str | Path, *, requires_text: bool = True
+    ) -> None:
         if not task.weights:
             raise OperatorError("the task has no pretrained network; build it with --pretrain")
-        super().__init__(task, text_path, task.weights)
+        super().__init__(task, text_path, task.weights, requires_text)
 
     def distill_network(
         self, report_progress: ProgressCallback = lambda *_: None
