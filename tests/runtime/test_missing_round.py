@@ -6,6 +6,8 @@ import sys
 
 import pytest
 
+from tallynet.client import Client
+from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.protocol.interface import Table
 from tests.cluster.support import wait_until
 from tests.runtime.databases import execute_statement
@@ -83,6 +85,20 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
     for resource_path in ("15/labels", "16/tally", "17/tally"):
         assert peers[0].get_resource(f"/v1/rounds/{resource_path}").get_error() == (410, "lost")
     assert peers[0].get_resource(f"/v1/rounds/18/tally{WAIT}").status == 200
+
+    reader = SnapshotReader(Client.from_peer_directory(peers[0].path))
+
+    def has_oldest_share():
+        reader.update_snapshot()
+        return any(
+            item.record.round == 1 and item.labeled_share is not None
+            for item in reader.last_snapshot.final_rounds
+        )
+
+    wait_until(has_oldest_share)
+    final_rounds = reader.last_snapshot.final_rounds
+    assert [item.record.round for item in final_rounds if item.labeled_share is None] == [15]
+    assert [item.record.round for item in final_rounds if item.changed_share is None] == [16, 15, 1]
 
 
 def test_status_names_the_cause_of_a_round_below_its_participation_target(prepare_network):

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from tallynet.client import Client, ClientError, PeerStatus
+from tallynet.client import ApiError, Client, ClientError, PeerStatus
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Attendance
 from tallynet.tally.vector import ABSTAIN, Vector
@@ -24,7 +24,8 @@ FETCH_WAIT_SECONDS = 0.5
 class FinalRound(NamedTuple):
     record: RoundRecord  # without `participants`, which has 40,000 entries in a large fleet
     participant_count: int
-    # Shares of the probes. None until the labels are here; round 1 changes no labels.
+    # Shares of the probes. None until the labels are here; round 1, or one after a lost
+    # round, has no `changed_share`.
     labeled_share: float | None = None
     changed_share: float | None = None
 
@@ -105,9 +106,19 @@ class SnapshotReader:
             if number not in known or known[number].labeled_share is not None:
                 previous = None
                 continue
-            labels = self._client.get_labels(number) if previous is None else previous
-            previous = self._client.get_labels(number - 1) if number > 1 else None
+            if (labels := self._fetch_labels(number) if previous is None else previous) is None:
+                continue
+            previous = self._fetch_labels(number - 1) if number > 1 else None
             known[number] = known[number]._replace(
                 labeled_share=float(np.mean(labels != ABSTAIN)),
                 changed_share=None if previous is None else float(np.mean(labels != previous)),
             )
+
+    def _fetch_labels(self, round_number: int) -> Vector | None:
+        """Return None if the labels of `round_number` are lost."""
+        try:
+            return self._client.get_labels(round_number)
+        except ApiError as error:
+            if error.code != "lost":
+                raise
+            return None
