@@ -1,5 +1,8 @@
 """Selection, evaluation, prediction, rollback and export agree on one model and one baseline."""
 
+import functools
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -152,12 +155,36 @@ def create_merged_keyboard(directory):
     return keyboard
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="format 1 lacks the merges and text of older models"
-)
-def test_older_model_of_format_1_is_judged_with_its_merges(tmp_path):
+def list_bases(keyboard, function):
+    """Return the embedding of each base that `function` creates."""
+    with mock.patch.object(keyboard, "_create_base", wraps=keyboard._create_base) as create_base:
+        function()
+    return [call.args[0].get("embedding") for call in create_base.call_args_list]
+
+
+def check_one_model_is_used(keyboard, test_path):
+    """Return the embedding that the prediction and both kinds of evaluation use."""
+    (predicting,) = list_bases(keyboard, lambda: suggest_words(keyboard, ""))
+    for path in (None, test_path):
+        judged = list_bases(keyboard, functools.partial(keyboard.compare_models, path))[-1]
+        np.testing.assert_array_equal(predicting, judged)
+    return predicting
+
+
+def test_prediction_after_an_edit_uses_the_model_that_is_judged(tmp_path):
     keyboard = create_merged_keyboard(tmp_path)
-    expected = keyboard.compare_models()
+    test_path, text = tmp_path / "1.txt", (tmp_path / "0.txt").read_text()
+    original = check_one_model_is_used(keyboard, test_path)
+    write_file(tmp_path, "0.txt", "".join(text.splitlines(True)[5:]))
+    assert not np.array_equal(check_one_model_is_used(keyboard, test_path), original)
+    (tmp_path / "0.txt").unlink()
+    suggest_words(keyboard, "")
+    write_file(tmp_path, "0.txt", text)
+    np.testing.assert_array_equal(check_one_model_is_used(keyboard, test_path), original)
+
+
+def test_older_model_of_format_1_is_judged_as_it_predicts(tmp_path):
+    keyboard = create_merged_keyboard(tmp_path)
     keyboard.set_rows(np.arange(len(keyboard.merged_changes)), -keyboard.merged_changes)
     keyboard.set_state(remove_training_inputs(keyboard.get_state()))
-    assert keyboard.compare_models() == expected
+    check_one_model_is_used(keyboard, tmp_path / "1.txt")

@@ -120,6 +120,7 @@ class Keyboard:
         self._log = LabelLog()
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
+        self._prepared: tuple[_Model, _Model] | None = None  # as stored, and for the present text
         self._voted_checksums: Array = NO_CHECKSUMS
         self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
 
@@ -198,7 +199,7 @@ class Keyboard:
     ) -> Iterator[list[str]]:
         """Yield the likeliest next words of each message that start with `prefix`, best first."""
         self._watcher.reload_text()
-        predictor = self._create_predictor(self._get_current_model(), self._text.whole)
+        predictor = self._create_predictor(self._prepare_current_model(), self._text.whole)
         candidates = np.flatnonzero(self.task.tokenizer.match_prefix(predictor.words, prefix))
         tokens = encode_lines([*messages, ""], self.task.tokenizer, predictor.words).tokens
         positions = np.flatnonzero(tokens == START_CLASS)[1:]
@@ -219,7 +220,7 @@ class Keyboard:
             return Metrics.from_scores(predictor.score_text(test.tokens, omits_new_words=True))
 
         baseline = self._assess_baseline()[0]
-        return Comparison(measure_model(baseline), measure_model(self._get_current_model()))
+        return Comparison(measure_model(baseline), measure_model(self._prepare_current_model()))
 
     def _train_model(self, label_round: int) -> _Model:
         """Return a model with the labels and the merges so far, or with none for round 0."""
@@ -236,6 +237,13 @@ class Keyboard:
         if self._models:
             return self._models[0]
         return self._assess_baseline()[0]
+
+    def _prepare_current_model(self) -> _Model:
+        """Return the model that an assessment judges. The stored one outlasts a missing text."""
+        stored = self._get_current_model()
+        if self._prepared is None or self._prepared[0] is not stored:
+            self._prepared = stored, self._remove_held_out_text(stored)
+        return self._prepared[1]
 
     def _assess_baseline(self) -> tuple[_Model, Metrics]:
         """Return the best model that needs no network: with the trained base, or counts alone."""
@@ -277,7 +285,7 @@ class Keyboard:
 
     def _set_text(self, text: PrivateText) -> None:
         self._text = text
-        self._assessments = []
+        self._assessments, self._prepared = [], None
 
 
 def _add_prefix(prefix: str, state: State) -> dict[str, Array]:
