@@ -153,3 +153,28 @@ def test_quorum_time_is_estimated_from_the_arrivals_and_causes_no_message(monkey
     assert estimate == pytest.approx(vote_times[-1], abs=remaining_seconds / 4)
     estimates = {(item.vote_count, item.estimated_quorum_time) for item in progresses}
     assert len(estimates) == len({item.vote_count for item in progresses})
+
+
+@pytest.mark.parametrize(("server_count", "is_silent"), [(5, False), (5, True), (40, False)])
+def test_untrusted_quorum_is_reported_before_the_first_vote(server_count, is_silent):
+    simulation = start_intermittent_fleet(server_count, 3 * server_count)
+    quorum = get_status(simulation, 0).decision_quorum
+    ready, wiped = range(server_count // 2), range(server_count // 2, quorum)
+    lost = range(quorum, server_count)
+    cut = simulation.cut_off_peers(lost) if is_silent else simulation.stop_peers(lost)
+    simulation.stop_peers(wiped)
+    for peer in wiped:
+        simulation.wipe_peer(peer)
+    simulation.start_peers(wiped)
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert collect_views(simulation, ready) == {("no_quorum", quorum)}
+    assert "can vouch for their disks" in get_status(simulation, 0).progress.reason
+
+    # Without the requests of `wiped`, a cut that heals causes no poll.
+    simulation.stop_peers(wiped)
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    simulation.network.cuts.remove(cut) if is_silent else start_peers(simulation, [*wiped, *lost])
+    simulation.scheduler.advance_time(SETTLING_SECONDS)
+    assert {cause for cause, _ in collect_views(simulation, ready)} == {
+        "waiting_for_intermittent_peers"
+    }

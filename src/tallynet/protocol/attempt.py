@@ -273,6 +273,9 @@ class Attempt:
     def describe_disk(self) -> str:
         return self._freshness.describe_disk(self.epoch)
 
+    def explain_quorum(self) -> str:
+        return self._proposer.supervisor.explain_quorum(self._heartbeats.find_unreachable_peers)
+
     def submit_recovery(self, plan: RecoveryPlan) -> str:
         return self._proposer.submit_recovery(plan)
 

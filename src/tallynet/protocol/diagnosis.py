@@ -66,6 +66,8 @@ def diagnose_round(
             f"{len(registry.members):,} peers have confirmed the result; it needs "
             f"{finality.required_count:,}"
         )
+    elif report is None and heartbeats.quorum_reason:
+        cause, reason = "no_quorum", heartbeats.quorum_reason
     elif report is None:
         reason = "the round is waiting for votes; no count has reached this peer"
     elif (report.progress.reachable_count or decision_quorum) < decision_quorum or (

@@ -362,7 +362,8 @@ class Peer:
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         is_voting = self._attempt is not None and self._attempt.is_voting
-        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting)
+        explain_quorum = self._attempt.explain_quorum if self._attempt else lambda: ""
+        self._heartbeats.handle_heartbeat(sender, heartbeat, is_voting, explain_quorum)
 
     def _handle_heartbeat_reply(self, sender: int, reply: HeartbeatReply) -> None:
         self._heartbeats.handle_reply(sender, reply)

@@ -17,6 +17,7 @@ class HeartbeatReply(Message, tag=91):
     fleet_count: Natural | None  # of reachable peers
     is_voting: bool = False  # whether the sender knows of a vote at its height
     unreachable: PeerSet = NO_PEERS  # the first of the acceptors, if `fleet_count` is no quorum
+    quorum_reason: str = ""  # why the reachable acceptors are no quorum, despite their number
 
 
 class AttendanceRequest(AttemptMessage, tag=92):

@@ -9,7 +9,7 @@ import itertools
 import math
 import operator
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import reduce
 from random import Random
@@ -44,6 +44,7 @@ class _ServedNode:
     server: int | None = None  # of the parent node; None if every candidate is suspected
     sent_count: int | None = None
     unreachable: PeerSet = NO_PEERS  # the first of the fleet's, while it lacks a quorum
+    quorum_reason: str = ""  # as the root last reported it
     # By child node, then by sender.
     reports: defaultdict[int, dict[int, _Report]] = field(default_factory=lambda: defaultdict(dict))
 
@@ -74,6 +75,11 @@ class Heartbeats:
         return NO_PEERS if self._own is None else self._own.unreachable
 
     @property
+    def quorum_reason(self) -> str:
+        """Why the root's proposer cannot trust the reachable acceptors, or "" if it may."""
+        return "" if self._own is None else self._own.quorum_reason
+
+    @property
     def lacks_quorum(self) -> bool:
         return self._is_below_quorum(self.reachable_count)
 
@@ -101,9 +107,12 @@ class Heartbeats:
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 
-    def handle_heartbeat(self, sender: int, heartbeat: Heartbeat, is_voting: bool) -> None:
+    def handle_heartbeat(
+        self, sender: int, heartbeat: Heartbeat, is_voting: bool, explain_quorum: Callable[[], str]
+    ) -> None:
+        """The root passes the result of `explain_quorum` down the tree."""
         epoch, now = self._history.epoch, self._clock.now
-        fleet_count, unreachable = None, NO_PEERS
+        fleet_count, unreachable, reason = None, NO_PEERS, ""
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
             subtree = Subset.from_subtree(epoch.layout, heartbeat.node)
             check_set_limit(heartbeat.reachable, len(subtree.peers), "positions")
@@ -114,11 +123,15 @@ class Heartbeats:
                 served.expiry = expiry
             if served.node == ROOT_NODE:
                 self._count_as_root(served)
+                served.quorum_reason = explain_quorum()
             elif served.sent_count not in (None, self._count_subtree(served)):
                 served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
                 self._clock.schedule_check(served.send_time)
             fleet_count, unreachable = served.fleet_count, served.unreachable
-        reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count, is_voting, unreachable)
+            reason = served.quorum_reason
+        reply = HeartbeatReply(
+            epoch.height, heartbeat.node, fleet_count, is_voting, unreachable, reason
+        )
         self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
@@ -130,6 +143,7 @@ class Heartbeats:
         self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
         if reply.height == self._history.height and reply.fleet_count is not None:
             self._set_fleet_count(served, reply.fleet_count, reply.unreachable)
+            served.quorum_reason = reply.quorum_reason
 
     def check_timeouts(self) -> None:
         for served in list(self._nodes.values()):

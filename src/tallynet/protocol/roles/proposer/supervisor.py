@@ -2,6 +2,7 @@
 
 import enum
 import math
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -91,6 +92,7 @@ class Supervisor:
         self._progress_time = self._sharing_time = -math.inf
         self._poll_time = math.inf  # since when polls find a quorum that the reports deny
         self._quorum_reason = ""  # why the last poll had no quorum, although enough peers answered
+        self._untrusted_peers = NO_PEERS  # the responders of that poll
 
     @property
     def admitted(self) -> PeerSet:
@@ -162,6 +164,17 @@ class Supervisor:
         """Explain in the progress why `responders` are no quorum, if their number does not."""
         if len(responders.members) >= self._quorum and (responders.restarted or responders.wiped):
             self._quorum_reason = describe_untrusted_quorum(responders)
+            self._untrusted_peers = responders.members
+
+    def explain_quorum(self, find_unreachable_peers: Callable[[], PeerSet]) -> str:
+        """Return why the last poll had no quorum, or "" if another acceptor is reachable now.
+
+        An idle proposer does not poll again when a peer returns without a restart.
+        """
+        if not self._quorum_reason:
+            return ""
+        reachable = self._epoch.registry.acceptors - find_unreachable_peers()
+        return "" if reachable - self._untrusted_peers else self._quorum_reason
 
     def handle_report(self, report: CellReport) -> None:
         self._report = merge_reports(self._epoch.layout, self._report, report)
