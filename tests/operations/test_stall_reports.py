@@ -47,7 +47,17 @@ def build_snapshot(vote_count, unreachable_count, **status_fields):
     return snapshot
 
 
-def test_round_that_lacks_always_on_votes_is_no_usual_wait(tmp_path, page):
+@pytest.mark.parametrize(
+    ("peer_count", "target_percent", "expected_text"),
+    [
+        (4, 60, "cannot complete this round alone"),
+        (5, 80, r"cannot reach the target alone\. Run a learner.*\s+The wait for the target ends"),
+    ],
+    ids=["quorum", "target"],
+)
+def test_round_that_lacks_always_on_votes_is_no_usual_wait(
+    tmp_path, page, peer_count, target_percent, expected_text
+):
     with reserve_ports() as ports:
         roster = [
             RosterEntry(LOOPBACK_HOST, ports[index], ports[-1 - index])
@@ -59,20 +69,24 @@ def test_round_that_lacks_always_on_votes_is_no_usual_wait(tmp_path, page):
                 outbound_only=True,
                 intermittent=True,
             )
-            for index in range(4)
+            for index in range(peer_count)
         ]
-        settings = Settings(probe_count=PROBE_COUNT, class_count=CLASS_COUNT)
+        settings = Settings(
+            probe_count=PROBE_COUNT,
+            class_count=CLASS_COUNT,
+            target_participation_percent=target_percent,
+        )
         with (
             run_cluster(create_cluster(tmp_path / "network", roster, settings)) as cluster,
             run_dashboard(cluster) as url,
         ):
-            submit_votes(create_clients(cluster.select_peers([2, 3])), 1)
+            submit_votes(create_clients(cluster.select_peers(range(2, peer_count))), 1)
             client = cluster.peers[0].create_client()
-            wait_until(lambda: client.get_status().progress.vote_count == 2)
+            wait_until(lambda: client.get_status().progress.vote_count == peer_count - 2)
             assert client.get_status().cause == "waiting_for_votes"
             assert "No action" not in run_command("cluster", "status", cluster.directory)
             page.goto(url)
-            expect(page.locator("#explanation")).to_contain_text("cannot complete this round alone")
+            expect(page.locator("#explanation")).to_contain_text(re.compile(expected_text))
 
 
 def test_outage_before_the_first_vote_names_the_missing_peers(create_running_cluster, page):

@@ -24,7 +24,7 @@ class Progress(Struct, frozen=True, omit_defaults=True):
     # second once the round has waited for the participation target.
     estimated_quorum_time: UnixTime | None = None
     quorum_time: UnixTime | None = None
-    # Whether the votes of all intermittent peers would still not complete the round.
+    # Whether the votes of all intermittent peers would still not end the wait for votes.
     needs_always_on_votes: bool = False
     unreachable: tuple[int, ...] = ()  # the lowest indices, while the heartbeats show no quorum
     # Both are set while the round is decided, and waits for confirmations.
@@ -33,9 +33,12 @@ class Progress(Struct, frozen=True, omit_defaults=True):
 
 
 def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Settings) -> bool:
-    """Return False in a fleet without intermittent peers."""
-    intermittent = registry.indices - registry.acceptors
-    return bool(intermittent and registry.find_shortfall(admitted | intermittent, settings))
+    """Test the quorum or, once `admitted` is one, the target. False without intermittent peers."""
+    if not (intermittent := registry.indices - registry.acceptors):
+        return False
+    if registry.find_shortfall(admitted, settings):
+        return bool(registry.find_shortfall(admitted | intermittent, settings))
+    return len(admitted | intermittent) < registry.compute_target(settings)
 
 
 def describe_untrusted_quorum(responders: Responders) -> str:

@@ -38,7 +38,9 @@ def explain_status(status: Status) -> str:
 def describe_wait(status: PeerStatus, unix_time: float) -> str:
     """Return a sentence on how long an open round still waits for votes, or "" if it is unknown."""
     progress = status.progress
-    if status.cause not in WAITING_CAUSES or progress.needs_always_on_votes:
+    if status.cause not in WAITING_CAUSES or (
+        progress.needs_always_on_votes and progress.vote_count < progress.quorum
+    ):
         return ""
     if progress.estimated_quorum_time is not None:
         if (seconds := progress.estimated_quorum_time - unix_time) >= 0:

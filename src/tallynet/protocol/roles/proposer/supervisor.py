@@ -368,5 +368,6 @@ class Supervisor:
             reachable_count,
             reason,
             *times,
-            needs_always_on_votes(self.admitted, self._epoch.registry, self._settings),
+            not self.has_enough_votes
+            and needs_always_on_votes(self.admitted, self._epoch.registry, self._settings),
         )
