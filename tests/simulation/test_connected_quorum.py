@@ -92,3 +92,23 @@ def test_quorum_includes_a_single_child_that_its_relay_misses(server_count):
     cut_links(simulation, [relay], [child])
     submit_votes(simulation, set(range(20)) - {child})
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("leader_count", [1, 2])
+def test_phones_start_although_their_first_leaders_reach_no_other_server(leader_count):
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(15)]
+    simulation, phones = start_network(members, FIXED_RATES), range(5, 15)
+    epoch = simulation.chain.epoch
+    leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))[:leader_count]
+    simulation.stop_peers(phones)
+    cut_links(simulation, leaders, range(5))
+    simulation.start_peers(phones)
+
+    simulation.wait_for_catch_up(phones, 15 * (leader_count + 1))
+    submit_votes(simulation, phones)
+    simulation.wait_for_round(1, 160)
+    simulation.wait_until(
+        lambda: all(get_status(simulation, peer).last_final_round for peer in phones),
+        TIMEOUT_SECONDS,
+        "the confirmation of round 1",
+    )

@@ -110,6 +110,7 @@ class Attempt:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._nonce = environment.identity.nonce
+        self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
         self._labels = labels
@@ -131,6 +132,7 @@ class Attempt:
         self._retries = detector.create_retries()
         delay = max(environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds)
         self._warm_up_time: float | None = self._clock.now + delay
+        self._start_time = self._clock.now
         self._is_decided = False
         self._is_voting_reported = False
 
@@ -380,11 +382,17 @@ class Attempt:
         leader = self._detector.select_peer(self.cell.iterate_leaders(height))
         # A wiped process asks again at once: the first poll has shown whether it is tolerated.
         key = self._freshness.has_proof and height > BOOTSTRAP_HEIGHT
-        if leader is not None and self._retries.should_transmit(key, leader):
-            peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
-            incarnations = self._freshness.list_incarnations(self.epoch)
-            request = FreshnessRequest(height, self._nonce, 0, peers, incarnations)
-            self._outbox.send_message(leader, request)
+        backup = self._detector.select_backup(
+            self.cell.iterate_leaders(height),
+            self._start_time,
+            self._timing.max_retry_delay_seconds,
+        )
+        for rank, peer in enumerate(dict.fromkeys((leader, backup))):
+            if peer is not None and self._retries.should_transmit((key, rank), peer):
+                peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
+                incarnations = self._freshness.list_incarnations(self.epoch)
+                request = FreshnessRequest(height, self._nonce, 0, peers, incarnations)
+                self._outbox.send_message(peer, request)
 
     def _handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level < self._router.top_level:
@@ -434,7 +442,7 @@ class Attempt:
         if view.status is not None:
             self.round_status = view.status
             self._handle_quorum_time(sender, view.status.progress.quorum_time)
-            self.voter.add_active_leader(sender)
+            self.voter.add_active_leader(sender, view.status.progress.reachable_count)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self.cell.voters)
 

@@ -73,6 +73,7 @@ class FailureDetector:
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._get_height = get_height
+        self._is_server = is_server
         self.suspected = NO_PEERS
         self.delays = TransferDelays(self._clock)
         self._refusing = NO_PEERS
@@ -202,6 +203,22 @@ class FailureDetector:
                     self._check_path(peer)
                 return peer
         return None
+
+    def select_backup(
+        self, candidates: Iterable[int], wait_start: float, period_seconds: float
+    ) -> int | None:
+        """Return a second recipient for a request that is unanswered since `wait_start`.
+
+        The first reachable candidate may itself reach no quorum. The backup is the n-th reachable
+        server after it, where n is 1, 2, 1, 3, 1, 2, 1, 4... in successive periods. So each is
+        asked eventually, and few are at once. This peer follows the servers.
+        """
+        period = int((self._clock.now - wait_start) / period_seconds)
+        if not period:
+            return None
+        servers = (p for p in candidates if p not in self.suspected and self._is_server(p))
+        peers = itertools.chain(servers, [self._index])
+        return self.select_peer(itertools.islice(peers, (period & -period).bit_length(), None))
 
     def select_responder(self, candidates: Iterable[int], start_time: float) -> int | None:
         """Like `select_peer`, but probe each candidate only until it answers after `start_time`."""

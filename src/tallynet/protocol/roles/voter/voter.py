@@ -80,6 +80,10 @@ class Voter:
         self._absent = NO_PEERS  # according to the cell's leader
         self._view_time = self._clock.now
         self._active_leaders = NO_PEERS  # those that have reported the round's progress
+        self._decision_quorum = epoch.registry.compute_decision_quorum(
+            environment.identity.settings
+        )
+        self._denial_times: dict[int, float] = {}  # by leader: since when it reports no quorum
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = saved = read_saved_vote(disk, epoch.round_number)
@@ -169,9 +173,13 @@ class Voter:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now
 
-    def add_active_leader(self, leader: int) -> None:
+    def add_active_leader(self, leader: int, reachable_count: int | None) -> None:
         """The first candidate that this peer reaches may itself reach too few holders."""
         self._active_leaders |= PeerSet.from_indices([leader])
+        if reachable_count is not None and reachable_count < self._decision_quorum:
+            self._denial_times.setdefault(leader, self._clock.now)
+        else:
+            self._denial_times.pop(leader, None)
 
     def handle_admission(self, sender: int, admission: Admission) -> None:
         if admission.vote_id is not None and self.admitted_id is None:
@@ -225,11 +233,24 @@ class Voter:
         leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
         if leader is not None:
             self._request_admission(None, leader, vote_id)
-        for other in () if self._is_answered else self._active_leaders - self._detector.suspected:
+        for other in () if self._is_answered else self._select_other_leaders(leader):
             if other != leader:
                 self._request_admission(other, other, vote_id)
         if self._should_disperse and not self._is_answered and self._may_upload(vote_id):
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
+
+    def _select_other_leaders(self, leader: int | None) -> PeerSet:
+        """Return the active leaders and, if `leader` has long reported no quorum, a backup."""
+        others = self._active_leaders - self._detector.suspected
+        if leader is None or leader not in self._denial_times:
+            return others
+        delay = self._timing.takeover_delay_seconds  # each backup is asked for twice as long
+        backup = self._detector.select_backup(
+            self._cell.iterate_leaders(self._epoch.height),
+            self._denial_times[leader] - delay,
+            period_seconds=2 * delay,
+        )
+        return others if backup is None else others | PeerSet.from_indices([backup])
 
     def _request_admission(self, key: int | None, leader: int, vote_id: VoteId) -> None:
         if self._retries.should_transmit(key, leader, self._timing.admission_retry_delay_seconds):
