@@ -72,7 +72,6 @@ def test_leader_with_partial_links_does_not_make_the_proposer_deny_the_quorum():
     assert min(counts) >= 9
 
 
-@pytest.mark.xfail(strict=True, reason="hang-41: the heartbeats of two roots are not added up")
 def test_idle_peers_that_miss_the_first_proposer_report_a_quorum():
     simulation = start_network(6, FIXED_RATES)
     proposer = get_status(simulation, 0).proposer
@@ -83,7 +82,6 @@ def test_idle_peers_that_miss_the_first_proposer_report_a_quorum():
     assert {get_status(simulation, peer).cause for peer in others} == {"waiting_for_votes"}
 
 
-@pytest.mark.xfail(strict=True, reason="hang-42: outbound-only peers forward no report")
 def test_servers_that_miss_the_only_holder_complete_the_quorum():
     simulation, (holder, *servers), _ = start_fleet(3, 0, outbound_only_count=7)
     cut = cut_links(simulation, servers, [holder, *range(3, 10)])
@@ -94,6 +92,57 @@ def test_servers_that_miss_the_only_holder_complete_the_quorum():
 
     submit_votes(simulation, [*servers, 3, 4, 5, 6])
     simulation.wait_for_round(2, 300)
+
+
+@pytest.mark.parametrize(("is_voting", "max_abort_count"), [(False, 1), (True, 5)])
+def test_sides_that_only_phones_link_do_not_abort_each_attempt(is_voting, max_abort_count):
+    """A long round: the servers 1 and 2 vote, and with `is_voting` the isolated server 0."""
+    simulation, _, _ = start_fleet(3, 0, outbound_only_count=7)
+    cut = cut_links(simulation, [1, 2], [0, *range(3, 10)])
+    run_round(simulation, [0, *range(3, 10)])
+    simulation.network.remove_cut(cut)
+    simulation.wait_for_catch_up([1, 2], TIMEOUT_SECONDS)
+    cut_links(simulation, [1, 2], [0])
+    abort_count = len(list_abort_reasons(simulation))
+    submit_votes(simulation, [*[0] * is_voting, 1, 2, 3])
+    simulation.scheduler.advance_time(600)
+    assert len(list_abort_reasons(simulation)) - abort_count <= max_abort_count
+
+    submit_votes(simulation, range(4, 10))
+    simulation.wait_for_round(2, TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("missing_count", [1, 2])
+def test_idle_servers_report_the_quorum_of_a_root_that_they_miss(missing_count):
+    simulation = start_network(6, FIXED_RATES)
+    proposer = get_status(simulation, 0).proposer
+    others = sorted(set(range(6)) - {proposer})
+    cut_links(simulation, [proposer], others[:missing_count])
+    simulation.scheduler.advance_time(120)
+
+    assert {get_status(simulation, peer).cause for peer in others} == {"waiting_for_votes"}
+
+
+@pytest.mark.parametrize("server", range(3))
+@pytest.mark.parametrize("side", [range(3), range(3, 8)])
+def test_idle_phones_report_the_quorum_despite_a_partly_connected_server(server, side):
+    simulation, _, phones = start_fleet(3, 5)
+    cut_links(simulation, [server], side)
+    simulation.scheduler.advance_time(120)
+
+    assert "no_quorum" not in [get_status(simulation, peer).cause for peer in phones]
+
+
+def test_backups_hide_no_lost_quorum():
+    simulation = start_network(10, FIXED_RATES)
+    simulation.cut_off_peers([9])
+    simulation.scheduler.advance_time(60)
+    simulation.cut_off_peers(range(5, 9))
+    simulation.scheduler.advance_time(60)
+
+    for _ in range(60):
+        assert all(process.peer.lacks_quorum for process in simulation.list_processes())
+        simulation.scheduler.advance_time(1)
 
 
 def test_idle_peers_count_the_children_that_miss_a_running_parent():
@@ -122,3 +171,17 @@ def test_vote_is_carried_from_a_holder_that_the_abort_omits_and_one_new_holder_r
     cut.destinations -= PeerSet.from_indices([searcher])
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+
+
+@pytest.mark.xfail(strict=True, reason="hang-41: a partly connected proposer reports its own view")
+def test_voter_reports_the_quorum_that_a_partly_connected_proposer_denies():
+    simulation, _, _ = start_fleet(3, 0, outbound_only_count=3)
+    cut_links(simulation, [2], [0, 1, 5])
+    cut_links(simulation, [5], [0, 1])
+    simulation.scheduler.advance_time(120)
+    submit_votes(simulation, [3])
+    simulation.scheduler.advance_time(120)
+
+    for _ in range(30):
+        assert get_status(simulation, 3).cause == "waiting_for_votes"
+        simulation.scheduler.advance_time(1)

@@ -334,8 +334,11 @@ class Attempt:
             self._ensure_connections()
 
     def _build_evidence(self) -> HandoverEvidence:
-        confirmations = HandoverEvidence(has_confirmations=self._finality.has_majority)
-        return self._build_share_evidence() | confirmations
+        parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
+        return self._build_share_evidence() | HandoverEvidence(
+            has_confirmations=self._finality.has_majority,
+            has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
+        )
 
     def _build_share_evidence(self) -> HandoverEvidence:
         own = PeerSet.from_indices([self._index])

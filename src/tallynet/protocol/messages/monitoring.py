@@ -10,6 +10,7 @@ class Heartbeat(Message, tag=90):
 
     node: Natural
     reachable: PeerSet  # the acceptors, by their positions in the subtree
+    is_backup: bool = False  # a copy for a later candidate of the parent node
 
 
 class HeartbeatReply(Message, tag=91):
@@ -18,6 +19,8 @@ class HeartbeatReply(Message, tag=91):
     is_voting: bool = False  # whether the sender knows of a vote at its height
     unreachable: PeerSet = NO_PEERS  # the first of the acceptors, if `fleet_count` is no quorum
     quorum_reason: str = ""  # why the reachable acceptors are no quorum, despite their number
+    # From a root. As the recipient's server, it misses a server; otherwise it asks for copies.
+    needs_backups: bool = False
 
 
 class AttendanceRequest(AttemptMessage, tag=92):

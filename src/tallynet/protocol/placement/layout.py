@@ -62,6 +62,7 @@ class Cell:
     voters: PeerSet  # holders included
     rule: QuorumRule
     slow_holders: frozenset[int]  # at high-bandwidth indices, for lack of faster peers
+    other_servers: tuple[int, ...]  # those of `other_voters` that accept connections
 
     @property
     def required_fragment_count(self) -> int:
@@ -84,7 +85,8 @@ class Cell:
     def iterate_leaders(self, height: int) -> Iterator[int]:
         """Yield every voter: two high-bandwidth holders, then further ones and the others in turn.
 
-        The others do not rotate, since the last of them can be low-bandwidth.
+        The others do not rotate, since the last of them can be low-bandwidth. Outbound-only
+        voters follow every server, because each of them leads only itself.
         """
         offset = -1 - height // HEIGHTS_PER_ROTATION
         start = self.high_bandwidth_count - self.leader_count
@@ -95,7 +97,8 @@ class Cell:
         )
         yield from itertools.islice(high_bandwidth, 1)
         yield from self._alternate_holders(high_bandwidth, 0)
-        yield from self.other_voters
+        yield from self.other_servers
+        yield from itertools.filterfalse(set(self.other_servers).__contains__, self.other_voters)
 
     def get_first_leader(self, height: int) -> int:
         return next(self.iterate_leaders(height))
@@ -198,6 +201,7 @@ class LazyCells:
             rule.members | PeerSet.from_indices(others),
             rule,
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
+            tuple(itertools.compress(others, placement.is_dialable[list(others)].tolist())),
         )
 
 

@@ -49,6 +49,8 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     has_confirmations: bool = False  # `Finality.has_majority` of any responder
     has_aborted_votes: bool = False  # in a responder's log of an aborted attempt of the open round
     lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
+    # An outbound-only responder reaches a parent that has a role in the layout.
+    has_present_parent: bool = False
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -64,6 +66,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.has_confirmations or other.has_confirmations,
             self.has_aborted_votes or other.has_aborted_votes,
             self.lacking_logs | other.lacking_logs,
+            self.has_present_parent or other.has_present_parent,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

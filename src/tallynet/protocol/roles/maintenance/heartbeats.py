@@ -3,6 +3,10 @@
 They keep an outbound-only peer connected to its parent, they carry heights, so that whichever side
 is behind finds out, and they count the reachable acceptors: each node reports those of its
 subtree, and the replies bring the root's count back down. See journal/status.md.
+
+Partial links can split the tree between several roots. So a peer also sends copies to *backups*:
+to the next candidates of its parent if its server denies the quorum, and to a root that asks for
+them. No root can ask an outbound-only peer, so that sends them while its root misses a server.
 """
 
 import itertools
@@ -15,6 +19,8 @@ from functools import reduce
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -22,12 +28,20 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset, check_set_limit
+from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROPOSER_COUNT
 
 MAX_NAMED_PEER_COUNT = 32  # unreachable peers in a reply, which every phone receives
 
 
 class _Report(NamedTuple):
     positions: PeerSet  # of the reachable acceptors in the subtree
+    expiry: float
+    is_backup: bool
+
+
+class _BackupView(NamedTuple):
+    fleet_count: int
+    is_requesting: bool  # whether it asks for further copies
     expiry: float
 
 
@@ -45,6 +59,11 @@ class _ServedNode:
     sent_count: int | None = None
     unreachable: PeerSet = NO_PEERS  # the first of the fleet's, while it lacks a quorum
     quorum_reason: str = ""  # as the root last reported it
+    primary_expiry: float = -math.inf  # of the last heartbeat that was no copy for a backup
+    needs_backups: bool = False  # according to `server`
+    server_view: tuple[int, PeerSet] | None = None  # its count, and the unreachable peers
+    backups: list[int] = field(default_factory=list)  # that have been sent the last heartbeat
+    backup_views: dict[int, _BackupView] = field(default_factory=dict)
     # By child node, then by sender.
     reports: defaultdict[int, dict[int, _Report]] = field(default_factory=lambda: defaultdict(dict))
 
@@ -62,6 +81,7 @@ class Heartbeats:
         self._history = history
         self._own: _ServedNode | None = None  # None while this peer is not registered
         self._nodes: dict[int, _ServedNode] = {}
+        self._is_server_missing, self._server_check_time = False, -math.inf  # of the root's tree
         self._start_height(fleet_count=None)
 
     @property
@@ -112,13 +132,18 @@ class Heartbeats:
     ) -> None:
         """The root passes the result of `explain_quorum` down the tree."""
         epoch, now = self._history.epoch, self._clock.now
-        fleet_count, unreachable, reason = None, NO_PEERS, ""
+        reply = HeartbeatReply(epoch.height, heartbeat.node, fleet_count=None)
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
             subtree = Subset.from_subtree(epoch.layout, heartbeat.node)
             check_set_limit(heartbeat.reachable, len(subtree.peers), "positions")
-            served = self._ensure_node(epoch.layout.get_parent_node(heartbeat.node))
+            parent = epoch.layout.get_parent_node(heartbeat.node)
+            served = self._ensure_node(parent, heartbeat.is_backup)
             expiry = now + self._timing.heartbeat_timeout_seconds
-            served.reports[heartbeat.node][sender] = _Report(heartbeat.reachable, expiry)
+            if not heartbeat.is_backup:
+                served.primary_expiry = expiry
+            served.reports[heartbeat.node][sender] = _Report(
+                heartbeat.reachable, expiry, heartbeat.is_backup
+            )
             if served is not self._own:
                 served.expiry = expiry
             if served.node == ROOT_NODE:
@@ -127,23 +152,30 @@ class Heartbeats:
             elif served.sent_count not in (None, self._count_subtree(served)):
                 served.send_time = min(served.send_time, now + self._timing.retry_delay_seconds)
                 self._clock.schedule_check(served.send_time)
-            fleet_count, unreachable = served.fleet_count, served.unreachable
-            reason = served.quorum_reason
-        reply = HeartbeatReply(
-            epoch.height, heartbeat.node, fleet_count, is_voting, unreachable, reason
-        )
-        self._outbox.send_message(sender, reply)
+            reply = self._build_reply(served, heartbeat.node, sender, heartbeat.is_backup)
+        self._outbox.send_message(sender, replace(reply, is_voting=is_voting))
 
     def handle_reply(self, sender: int, reply: HeartbeatReply) -> None:
         self._detector.end_round_trip(sender)
         served = self._nodes.get(reply.node)
-        if served is None or sender != served.server or self._detector.is_impaired(sender):
+        if served is None or self._detector.is_impaired(sender):
             return
-        served.reply_deadline = math.inf
-        self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
-        if reply.height == self._history.height and reply.fleet_count is not None:
-            self._set_fleet_count(served, reply.fleet_count, reply.unreachable)
-            served.quorum_reason = reply.quorum_reason
+        if sender == served.server:
+            served.reply_deadline = math.inf
+            self._clock.schedule_check(self._clock.now)  # cancels the wake-up for that deadline
+        if reply.height != self._history.height or reply.fleet_count is None:
+            return
+        if sender == served.server:
+            served.server_view = (reply.fleet_count, reply.unreachable)
+            served.needs_backups, served.quorum_reason = reply.needs_backups, reply.quorum_reason
+        elif sender in served.backups or reply.needs_backups:
+            expiry = self._clock.now + self._timing.heartbeat_timeout_seconds
+            served.backup_views[sender] = _BackupView(
+                reply.fleet_count, reply.needs_backups, expiry
+            )
+        else:
+            return
+        self._merge_counts(served)
 
     def check_timeouts(self) -> None:
         for served in list(self._nodes.values()):
@@ -151,6 +183,12 @@ class Heartbeats:
                 del self._nodes[served.node]
             elif served.node != ROOT_NODE:
                 self._check_server(served)
+            elif (
+                self._clock.now >= served.send_time
+                and self._is_primary_root()
+                and self._is_below_quorum(served.fleet_count)
+            ):
+                self._request_copies(served)
 
     def _start_height(self, fleet_count: int | None) -> None:
         previous, now = self._own, self._clock.now
@@ -168,10 +206,11 @@ class Heartbeats:
         if has_new_server and not self._identity.certificate.is_dialable:
             own.send_time = now
 
-    def _ensure_node(self, node: int) -> _ServedNode:
+    def _ensure_node(self, node: int, is_backup: bool = False) -> _ServedNode:
+        """A backup counts no silent child, which would hide a lost quorum."""
         if node not in self._nodes:
             now = self._clock.now
-            report_deadline = now + self._timing.heartbeat_timeout_seconds
+            report_deadline = now if is_backup else now + self._timing.heartbeat_timeout_seconds
             self._nodes[node] = _ServedNode(
                 node, self.reachable_count, report_deadline, send_time=now
             )
@@ -219,6 +258,8 @@ class Heartbeats:
         deadline = now + self._timing.ping_interval_seconds
         if server == served.server:
             deadline = min(deadline, served.reply_deadline)
+        else:
+            served.server_view = None
         served.server, served.sent_count = server, count
         served.send_time = now + self._timing.heartbeat_interval_seconds
         served.reply_deadline = deadline
@@ -230,6 +271,96 @@ class Heartbeats:
             positions = subtree.pack_set(self._find_reachable_peers(served))
             heartbeat = Heartbeat(self._history.height, served.node, positions)
             self._outbox.send_message(server, heartbeat)
+            served.backups = self._select_backups(served)
+            for backup in served.backups:
+                self._outbox.send_message(backup, replace(heartbeat, is_backup=True))
+
+    def _select_backups(self, served: _ServedNode) -> list[int]:
+        views, member = served.backup_views.items(), self._identity.certificate
+        backups = [p for p, view in views if view.is_requesting and self._clock.now < view.expiry]
+        is_denied = served.server_view and self._is_below_quorum(served.server_view[0])
+        is_outbound_acceptor = not (member.is_dialable or member.is_intermittent)
+        if is_denied or (served.needs_backups and is_outbound_acceptor):
+            backups += self._select_next_candidates(served)
+        return [peer for peer in dict.fromkeys(backups) if peer != served.server]
+
+    def _select_next_candidates(self, served: _ServedNode) -> list[int]:
+        """Return the unsuspected candidates after the server, and ping one that is skipped."""
+        backups: list[int] = []
+        skipped = []
+        for peer in itertools.dropwhile(
+            lambda p: p != served.server, self._iterate_servers(served)
+        ):
+            if peer in self._detector.suspected:
+                skipped.append(peer)
+            elif peer != served.server and peer not in backups:
+                backups.append(peer)
+                if len(backups) == MAX_BACKUP_PROPOSER_COUNT:
+                    break
+        if skipped:
+            self._detector.send_ping(self._random.choice(skipped))
+        return backups
+
+    def _merge_counts(self, served: _ServedNode) -> None:
+        """Adopt the server's count, unless only a backup has found a quorum."""
+        if served.server_view is None:
+            return
+        count, unreachable = served.server_view
+        for peer, (backup_count, _, expiry) in served.backup_views.items():
+            is_current = self._clock.now < expiry and peer not in self._detector.suspected
+            if (
+                is_current
+                and self._is_below_quorum(count)
+                and not self._is_below_quorum(backup_count)
+            ):
+                count, unreachable = backup_count, NO_PEERS
+        self._set_fleet_count(served, count, unreachable)
+
+    def _build_reply(
+        self, served: _ServedNode, child: int, recipient: int, is_backup: bool
+    ) -> HeartbeatReply:
+        epoch, count, unreachable = self._history.epoch, served.fleet_count, served.unreachable
+        # A phone may be the only child of this root. It passes no count on, so none can circulate.
+        has_quorum = self.reachable_count is not None and not self.lacks_quorum
+        if has_quorum and self._is_below_quorum(count) and not epoch.is_server(recipient):
+            count, unreachable = self.reachable_count, NO_PEERS
+        needs_backups = self._is_primary_root() and (
+            served.node == ROOT_NODE if is_backup else self._check_missing_servers()
+        )
+        return HeartbeatReply(
+            epoch.height,
+            child,
+            count,
+            unreachable=unreachable,
+            quorum_reason=served.quorum_reason,
+            needs_backups=needs_backups,
+        )
+
+    def _is_primary_root(self) -> bool:
+        """Return whether some peer has chosen this one as its root, and not as a backup."""
+        root = self._nodes.get(ROOT_NODE)
+        return root is not None and self._clock.now <= root.primary_expiry
+
+    def _request_copies(self, root: _ServedNode) -> None:
+        """Ask the servers that may report to another root."""
+        epoch, root.send_time = (
+            self._history.epoch,
+            self._clock.now + self._timing.heartbeat_interval_seconds,
+        )
+        for child in epoch.layout.get_child_nodes(ROOT_NODE):
+            owner = epoch.layout.ranked[child]
+            if epoch.is_server(owner) and not self._list_reports(root, child):
+                self._outbox.send_message(
+                    owner, self._build_reply(root, child, owner, is_backup=True)
+                )
+
+    def _check_missing_servers(self) -> bool:
+        now = self._clock.now
+        if now >= self._server_check_time:  # it takes a step for each child of the root
+            self._server_check_time = now + self._timing.retry_delay_seconds
+            servers = self._history.epoch.layout.fleet_rule.servers
+            self._is_server_missing = bool(servers & self.find_unreachable_peers())
+        return self._is_server_missing
 
     def _count_as_root(self, served: _ServedNode) -> None:
         """Take the subtree of `served` for all that is reachable."""
@@ -246,8 +377,8 @@ class Heartbeats:
         if was_below_quorum != self._is_below_quorum(count):
             self._outbox.notify_progress()
             for child in served.reports:
-                reply = HeartbeatReply(self._history.height, child, count, unreachable=unreachable)
-                for sender in self._list_reports(served, child):
+                for sender, report in self._list_reports(served, child).items():
+                    reply = self._build_reply(served, child, sender, report.is_backup)
                     self._outbox.send_message(sender, reply)
 
     def _is_below_quorum(self, count: int | None) -> bool:

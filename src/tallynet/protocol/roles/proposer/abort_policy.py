@@ -15,6 +15,7 @@ from tallynet.protocol.services.membership.removal_policy import FleetState
 
 # While the number of reachable peers grows by this share, a blocked attempt may yet recover.
 RECOVERY_GROWTH_PERCENT = 2
+MAX_TIMEOUT_DOUBLING_COUNT = 5
 
 
 class AbortPolicy:
@@ -30,6 +31,7 @@ class AbortPolicy:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
+        self._is_absent = environment.identity.index in epoch.layout.absent
         self._epoch = epoch
         self._supervisor = supervisor
         self._changes = changes
@@ -74,7 +76,10 @@ class AbortPolicy:
             self.reset_timeout()
             return None
         timeout = self._timing.abort_timeout_seconds
-        if cause[0] is Mark.ABORTED_FOR_CELL and self._can_cells_commit(fleet):
+        is_split = self._is_absent and fleet.evidence.has_present_parent
+        if cause[0] is Mark.ABORTED_FOR_CELL and is_split:
+            timeout = self._compute_split_timeout()
+        elif cause[0] is Mark.ABORTED_FOR_CELL and self._can_cells_commit(fleet):
             timeout = self._timing.leader_abort_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
@@ -86,6 +91,17 @@ class AbortPolicy:
             self._outbox.count_mark(cause[0])
             return Abort(cause[1])
         return None
+
+    def _compute_split_timeout(self) -> float:
+        """The layout's servers are running, and only outbound-only peers link them to this one.
+
+        Either side can abort the attempts of the other. So the timeout doubles with each attempt,
+        and is the longest while no vote waits on this side.
+        """
+        supervisor, doubling_count = self._supervisor, MAX_TIMEOUT_DOUBLING_COUNT
+        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted:
+            doubling_count = min(self._epoch.attempt - 1, doubling_count)
+        return self._timing.leader_abort_timeout_seconds * (1 << doubling_count)
 
     def _can_cells_commit(self, fleet: FleetState) -> bool:
         """Return whether the poll reaches a quorum of each blocked cell, unlike its leader."""

@@ -1,0 +1,26 @@
+# hang-41: partial links cause a false `no_quorum`
+
+**Found by** a model developer, while fixing [hang-4](hang-4-partial-links-stall-round.md).
+
+**Symptom.** The first proposer of 6 idle servers is cut off from 3. The other 5 are fully connected, and all reported `no_quorum`.
+
+**Cause.** Each peer sends heartbeats to the first candidate that it reaches, so two roots each counted 3 peers.
+
+**Fix.** A peer also sends its heartbeats to the next two candidates, the *backups*, if its server denies the quorum. A root below the quorum
+asks the servers among its missing children for such copies, since their own root may have a quorum. It cannot ask an outbound-only peer,
+so that sends copies while its root misses a server. A peer reports a quorum if its server or a backup has counted one.
+A backup counts only the peers that have reported to it. A root below the quorum gives a phone the count of its own tree.
+
+A first version let servers send copies too while any server was missing, and failed the tests of idle traffic.
+Adding the counts of two roots was rejected: it would report a quorum that no proposer can poll. Passing one root's count to another through
+servers was rejected too, since an old count could then circulate for ever.
+
+In 240 simulated networks with random lasting cuts outside a connected quorum, some of its idle peers reported `no_quorum` in 85 before the
+fix, and in 1 after it.
+
+**Left.** More than two partly connected servers in a row still hide the quorum. During a round, a peer also shows the report of a partly
+connected proposer, in 6 of 120 such networks. That report is the faster sign of a true outage, so it was not dropped. Only the status is wrong.
+
+**Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
+
+**Tests.** The tests of idle peers in `tests/simulation/test_split_cells.py`; one test of what is left is expected to fail.
