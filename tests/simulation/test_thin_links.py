@@ -96,7 +96,6 @@ def test_round_finishes_although_thin_delegates_have_minutes_of_fragments():
     assert len(simulation.wait_for_round(1, 900).counted) == 25
 
 
-@SHARED_QUEUE_MARK
 def test_fast_voter_keeps_its_thin_delegate():
     simulation, counts = submit_votes_to_thin_delegates()
     simulation.scheduler.advance_time(30)

@@ -53,6 +53,7 @@ from tallynet.protocol.messages.history import (
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
+from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
@@ -112,7 +113,11 @@ class Peer:
         def is_tally_lost(height: int) -> bool:
             return self._repair.is_tally_lost(height)
 
-        self._detector = detector = FailureDetector(environment, get_height, is_server)
+        def estimate_queue_seconds(peer: int) -> float:
+            return estimate_fragment_seconds(genesis.settings, history.epoch.layout, peer)
+
+        detector = FailureDetector(environment, get_height, is_server, estimate_queue_seconds)
+        self._detector = detector
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)

@@ -67,6 +67,7 @@ class FailureDetector:
         environment: Environment,
         get_height: Callable[[], int],
         is_server: Callable[[int], bool],
+        estimate_queue_seconds: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -75,7 +76,7 @@ class FailureDetector:
         self._get_height = get_height
         self._is_server = is_server
         self.suspected = NO_PEERS
-        self.delays = TransferDelays(self._clock)
+        self.delays = TransferDelays(self._clock, estimate_queue_seconds)
         self._refusing = NO_PEERS
         self._watches: dict[int, _Watch] = {}
         self._overdue: set[int] = set()  # watched, and not suspected yet
@@ -350,7 +351,9 @@ class FailureDetector:
                 del self._watches[peer]
                 self._overdue.discard(peer)
                 continue
-            is_late = now >= watch.suspicion_time + self.delays.get_delay(peer)
+            is_late = now >= watch.suspicion_time and (
+                now >= watch.suspicion_time + self.delays.get_suspicion_delay(peer)
+            )
             if is_late and peer not in self.suspected:
                 self._suspect_peer(peer, Mark.PEER_SUSPECTED)
             if now >= watch.ping_time:
@@ -380,7 +383,7 @@ class FailureDetector:
         watch.suspicion_time = min(
             watch.suspicion_time, max(watch.first_ping_time, watch.resume_time) + timeout
         )
-        self._clock.schedule_check(watch.suspicion_time + self.delays.get_delay(peer))
+        self._clock.schedule_check(watch.suspicion_time + self.delays.get_suspicion_delay(peer))
 
     def _ping_watched_peer(self, peer: int, watch: _Watch) -> None:
         now, timeout = self._clock.now, self._timing.ping_timeout_seconds
@@ -395,7 +398,7 @@ class FailureDetector:
         lease = self._timing.demand_lease_seconds
         start_time = self._return_times.get(peer, -math.inf) + lease
         is_current = start_time <= self._clock.now < self._report_time + lease
-        silence_seconds = self._timing.ping_interval_seconds + self.delays.get_delay(peer)
+        silence_seconds = self._timing.ping_interval_seconds + self.delays.get_suspicion_delay(peer)
         was_heard = self.was_heard_since(peer, self._report_time - silence_seconds)
         if is_current and not was_heard and peer not in self.suspected:
             self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)

@@ -1,6 +1,6 @@
 """How much longer than usual the answer of a peer can take, because it queues behind data."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.clock import Clock
 
@@ -11,8 +11,10 @@ DECAY_SECONDS_PER_SECOND = 0.25
 
 
 class TransferDelays:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, estimate_queue_seconds: Callable[[int], float]) -> None:
+        """`estimate_queue_seconds(peer)` is how long data for other peers can occupy its uplink."""
         self._clock = clock
+        self._estimate_queue_seconds = estimate_queue_seconds
         self._end_times: dict[int, float] = {}  # by peer: when its delay has decayed to 0
         self._last_end_time = clock.now
 
@@ -32,3 +34,8 @@ class TransferDelays:
         if (end_time := self._end_times.get(peer)) is None:
             return 0.0
         return max(0.0, end_time - self._clock.now) * DECAY_SECONDS_PER_SECOND
+
+    def get_suspicion_delay(self, peer: int) -> float:
+        """Like `get_delay`, but also allow for a queue that no transfer with this peer shows."""
+        delay = min(DELAY_MULTIPLE * self._estimate_queue_seconds(peer), MAX_DELAY_SECONDS)
+        return max(delay, self.get_delay(peer))

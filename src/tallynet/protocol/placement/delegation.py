@@ -14,7 +14,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from tallynet.protocol.genesis import Member
+from tallynet.protocol.genesis import Member, Settings
 from tallynet.protocol.placement.layout import (
     HEIGHTS_PER_ROTATION,
     Cell,
@@ -24,6 +24,7 @@ from tallynet.protocol.placement.layout import (
 )
 from tallynet.protocol.placement.placement import (
     Placement,
+    estimate_upload_seconds,
     has_low_bandwidth,
 )
 
@@ -60,6 +61,18 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
 def is_replicated(slice_bytes: int, slice_count: int) -> bool:
     """Return whether a vote with slices of this size is small enough for standbys to get them."""
     return slice_bytes * slice_count <= MAX_REPLICATED_VOTE_BYTES
+
+
+def estimate_fragment_seconds(settings: Settings, layout: Layout, peer: int) -> float:
+    """Return how long a low-bandwidth server takes to send one fragment; 0 for any other peer.
+
+    Its dispersal is paced, so one fragment is the most that its other messages wait for.
+    """
+    member = layout.placement.registry.members.get(peer)
+    if member is None or not (member.is_dialable and has_low_bandwidth(member)):
+        return 0.0
+    vote_bytes = settings.probe_count * settings.class_count.bit_length() // 8
+    return estimate_upload_seconds(member, vote_bytes // layout.slice_count)
 
 
 def get_delegates(layout: Layout, cell: Cell, height: int) -> Mapping[int, int]:
