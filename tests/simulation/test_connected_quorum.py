@@ -112,3 +112,15 @@ def test_phones_start_although_their_first_leaders_reach_no_other_server(leader_
         TIMEOUT_SECONDS,
         "the confirmation of round 1",
     )
+
+
+def test_phones_of_a_single_server_do_not_ping_each_other():
+    simulation, destinations = start_mixed_fleet(1, 6), set()
+
+    def record_destination(process, destination, _messages):
+        if process.index:
+            destinations.add(destination)
+
+    simulation.hooks.on_send.append(record_destination)
+    simulation.scheduler.advance_time(60)
+    assert destinations == {0}

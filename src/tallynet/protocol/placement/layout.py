@@ -104,12 +104,13 @@ class Cell:
         return next(self.iterate_leaders(height))
 
     def list_connected_leaders(self, height: int, absent: PeerSet = NO_PEERS) -> list[int]:
-        """Return the first candidates that are present, and the absent ones before them.
+        """Return the first servers that are present, and the absent ones before them.
 
         An outbound-only voter stays connected to them until its vote is admitted.
         """
         leaders, present_count = [], 0
-        for peer in self.iterate_leaders(height):
+        server_count = len(self.holders) + len(self.other_servers)
+        for peer in itertools.islice(self.iterate_leaders(height), server_count):
             leaders.append(peer)
             if (present_count := present_count + (peer not in absent)) == CONNECTED_LEADER_COUNT:
                 break
