@@ -16,9 +16,9 @@ Adding the counts of two roots was rejected: it would report a quorum that no pr
 servers was rejected too, since an old count could then circulate for ever.
 
 In 240 simulated networks with random lasting cuts outside a connected quorum, some of its idle peers reported `no_quorum` in 85 before the
-fix, and in 1 after it.
+fix, and in 6 after it.
 
-**Left.** More than two partly connected servers in a row still hide the quorum. During a round, a peer also shows the report of a partly
+**Left.** A peer below a partly connected server can still miss the quorum, since a backup asks for no copies. During a round, a peer also shows the report of a partly
 connected proposer, in 6 of 120 such networks. That report is the faster sign of a true outage, so it was not dropped. Only the status is wrong.
 
 **Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
