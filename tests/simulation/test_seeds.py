@@ -9,14 +9,18 @@ from click.testing import CliRunner
 
 from tallynet.cli.simulate import run_simulations
 from tallynet.simulation.runner import run_scenario, run_seed
-from tallynet.simulation.scenario import _generate_always_on_scenario, generate_scenario
+from tallynet.simulation.scenario import (
+    _generate_always_on_scenario,
+    _generate_scenario_without_handover,
+    generate_scenario,
+)
 from tests.simulation.patches import apply_patches
 from tests.simulation.seeded_bugs import SEEDED_BUGS
 
 
-def is_affordable(seed):
+def is_affordable(seed, generate=generate_scenario):
     """The cost of a seed grows with its peers and votes. `tallynet simulate` runs all of them."""
-    scenario = generate_scenario(seed)
+    scenario = generate(seed)
     peer_count, probe_count = len(scenario.genesis.members), scenario.genesis.settings.probe_count
     if seed < 100:
         return peer_count <= 20
@@ -69,16 +73,30 @@ FAILED_SEEDS = [
     3201874,
     7100050,
 ]
+CHECKED_SEEDS = sorted(
+    {*SEEDS, *FIRST_SEEDS, *FAILED_SEEDS}
+    | {seed for seed in range(300) if is_affordable(seed, _generate_scenario_without_handover)}
+)
 
 
-@pytest.mark.parametrize("seed", sorted({*SEEDS, *FIRST_SEEDS, *FAILED_SEEDS}))
+@pytest.mark.parametrize("seed", CHECKED_SEEDS)
 def test_seed_violates_nothing(seed):
     failure = run_seed(seed).failure
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
 
 
 @pytest.mark.parametrize(
-    "seed", [seed for seed in range(100) if generate_scenario(seed).sleep.day_seconds]
+    "seed", [seed for seed in CHECKED_SEEDS if generate_scenario(seed).is_handover]
+)
+def test_seed_violates_nothing_without_its_handover(seed):
+    """A handover replaces the general faults of a seed."""
+    failure = run_scenario(_generate_scenario_without_handover(seed)).failure
+    assert failure is None, failure.detail
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [seed for seed in range(100) if _generate_scenario_without_handover(seed).sleep.day_seconds],
 )
 def test_seed_meets_the_round_timeouts_if_no_peer_sleeps(seed):
     """Sleep adds four days to each round timeout of a seed."""

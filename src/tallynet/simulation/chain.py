@@ -38,6 +38,11 @@ class Chain:
         """That of the lowest height whose decision no peer has learned."""
         return self._epochs[-1]
 
+    @property
+    def last_expired_round(self) -> int:
+        """The highest round whose tally a peer may have deleted; below 1 if there is none."""
+        return len(self.finals) - self._settings.retained_round_count
+
     def get_epoch(self, height: int) -> Epoch:
         return self._epochs[height - 1]
 

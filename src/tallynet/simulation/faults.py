@@ -302,7 +302,7 @@ class FaultInjector:
             self._is_corruption_armed = False
             self._corrupted_votes.add(first[:2])
             ledger = self._simulation.ledger.heights[message.height]
-            ledger.sent_corrupt_fragments.add((first[:2], first.fragment_index))
+            ledger.sent_corrupt_fragments.add((first[:2], (destination, first.fragment_index)))
             frame[0] = replace(message, fragments=[first._replace(data=CORRUPT_FRAGMENT), *others])
 
     def _lose_message_type(self, _: Node) -> None:

@@ -166,8 +166,8 @@ class InvariantChecker:
                 [item for item in ledger.vote_ids[voter] if key in ledger.fragments[voter, item]]
                 + [
                     vote[1]
-                    for vote, corrupt_index in ledger.sent_corrupt_fragments
-                    if (vote[0], corrupt_index) == (voter, index)
+                    for vote, corrupt_key in ledger.sent_corrupt_fragments
+                    if (vote[0], corrupt_key) == (voter, key)
                 ]
                 for voter in voters
             ]
@@ -184,8 +184,8 @@ class InvariantChecker:
             self._check_stored_set(reply.subject_height, reply.cell_index, reply.closed_set)
 
     def _check_stored_set(self, height: int, cell_index: int, closed_set: Admissions) -> None:
-        """The closed set of an old round may lack the voters that have been removed."""
-        if self._chain.get_epoch(height).round_number < len(self._chain.finals):
+        """The closed set of an expired round may lack the voters that have been removed."""
+        if self._chain.get_epoch(height).round_number <= self._chain.last_expired_round:
             removed = self._chain.epoch.registry.removed
             _, committed = self._ledger.heights[height].closed_sets[cell_index]
             closed_set = {v: item for v, item in committed.items() if v in removed} | closed_set

@@ -41,8 +41,9 @@ class HeightLedger:
         self.fragments: dict[_VoteKey, set[tuple[int, int]]] = defaultdict(set)
         self.vote_ids: dict[int, set[VoteId]] = defaultdict(set)
         self.corrupt_fragments: set[tuple[_VoteKey, int]] = set()
-        # Those that were sent. A holder may discard one between its receipt and the fsync.
-        self.sent_corrupt_fragments: set[tuple[_VoteKey, int]] = set()
+        # Those that were sent, with their (destination, fragment index). The destination may
+        # discard one between its receipt and the fsync.
+        self.sent_corrupt_fragments: set[tuple[_VoteKey, tuple[int, int]]] = set()
 
 
 class Ledger:

@@ -28,6 +28,7 @@ class _Submission:
 
     start_count: int  # of the last process that gave such an answer
     acknowledged_attempts: set[int] = field(default_factory=set)
+    acknowledged_disk_loss_count: int | None = None  # of the node, at the last acknowledgement
     is_refused: bool = False  # whether its last answer was `already_voted`
 
 
@@ -71,6 +72,7 @@ class PromiseChecker:
             submission.start_count, submission.is_refused = process.start_count, False
             if result.state is VoteState.ACKNOWLEDGED:
                 submission.acknowledged_attempts.add(result.attempt)
+                submission.acknowledged_disk_loss_count = process.node.disk_loss_count
                 self._check_acknowledgement(process, round_number, key[1], result.attempt)
         elif not self._is_refusal_valid(process, round_number, key[1], result.state):
             detail = f"peer {key[0]} answers {result.state.value} in round {round_number}"
@@ -142,8 +144,8 @@ class PromiseChecker:
         if state is VoteState.UNKNOWN and round_number <= last_final_round:
             # With its disk, a peer knows each vector that it has acknowledged.
             known = submissions.get((peer, vote_id))
-            was_acknowledged = known is not None and bool(known.acknowledged_attempts)
-            is_forgotten = not was_acknowledged or process.node.disk_loss_count > 0
+            loss_count = None if known is None else known.acknowledged_disk_loss_count
+            is_forgotten = loss_count is None or process.node.disk_loss_count > loss_count
             return peer in self.rounds[round_number].counted and is_forgotten
         if state is not VoteState.ROUND_CLOSED and not any(
             voter == peer and other_id != vote_id for voter, other_id in submissions

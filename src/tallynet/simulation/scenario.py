@@ -162,10 +162,14 @@ def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
 
 
 def generate_scenario(seed: int) -> Scenario:
+    scenario, random = _generate_always_on_scenario(seed), Random(f"handover {seed}")
+    if random.random() < 0.07 and len(scenario.genesis.members) <= 30:
+        return _convert_to_handover(random, scenario)
+    return _generate_scenario_without_handover(seed)
+
+
+def _generate_scenario_without_handover(seed: int) -> Scenario:
     scenario, random = _generate_always_on_scenario(seed), Random(f"sleep {seed}")
-    handover_random = Random(f"handover {seed}")
-    if handover_random.random() < 0.07 and len(scenario.genesis.members) <= 30:
-        return _convert_to_handover(handover_random, scenario)
     if random.random() < 0.3 and len(scenario.genesis.members) > 1 and not scenario.is_maintenance:
         return _add_sleep(random, scenario)
     return scenario
