@@ -38,11 +38,11 @@ A round of a sleeping fleet needs a second wave of visits. An ideal server on th
 
 | `sleeping_fleet --peers 40 --seed 1 --set days=4`, one run each | before | after |
 | --- | --- | --- |
-| final rounds; the ideal server's | 13; 14 | 8; 7 |
+| final rounds; the ideal server's | 13; 14 | 8; 8 |
 | from the quorum of votes to the labels: median; maximum | 4.7 s; 8.9 s | 113 s; 195 s |
 | visits: new vote; repeated vote; no acknowledgement | 210; 70; 0 | 123; 123; 33 |
 
-The eighth round ended 2 s before the schedule did. Real visits last seconds and the ideal ones no time, so the real fleet can be ahead.
+The eighth round ended 2 s before the schedule did. The ideal server first had 7, because its visits took no time; they now confirm for 5 s.
 
 ## Options and wrong guesses
 

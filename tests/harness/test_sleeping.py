@@ -8,6 +8,7 @@ from benchmarks.harness.history import FaultInterval
 from benchmarks.harness.mutations import FLEET_MUTATIONS, MUTATIONS, apply_mutations
 from benchmarks.harness.sleeping.fleet import (
     MIN_SESSION_SECONDS,
+    VISIT_SECONDS,
     Device,
     Fleet,
     Session,
@@ -35,8 +36,19 @@ def build_visitor(*start_times):
 
 def test_ideal_server_decides_at_the_quorum_of_votes_and_finalizes_at_a_majority_of_visits():
     devices = [build_visitor(10, 100, 400), build_visitor(20, 200, 500), build_visitor(50, 300)]
-    assert Fleet(devices, 1_000, 10).compute_ideal_rounds(quorum=2) == [(20, 100), (300, 500)]
-    assert Fleet(devices, 500, 10).compute_ideal_final_times(quorum=2) == [100]
+    assert Fleet(devices, 1_000, 10).compute_ideal_rounds(quorum=2) == [(20, 50), (200, 300)]
+    assert Fleet(devices, 300, 10).compute_ideal_final_times(quorum=2) == [50]
+
+
+@pytest.mark.parametrize(("decision_time", "expected_time"), [(9, 10), (14, 14), (15, 100)])
+def test_visit_confirms_a_decision_while_it_runs(decision_time, expected_time):
+    assert build_visitor(10, 100).find_confirmation_time(decision_time) == expected_time
+
+
+def test_ideal_server_finishes_as_many_rounds_as_the_measured_fleet():
+    """See "Phones that sleep" in docs/performance.md."""
+    workload = load_workload("sleeping_fleet", 40, 1, {"days": 4})
+    assert len(workload.compute_ideal_final_times()) >= 8
 
 
 @pytest.mark.parametrize(
@@ -46,8 +58,9 @@ def test_ideal_server_waits_for_a_vote_a_departure_or_the_straggler_timeout(
     training_seconds, end_time, expected_time
 ):
     straggler = Device("inbound", training_seconds, True, [Session(0, end_time)])
-    fleet = Fleet([build_visitor(0, 5, 40, 55), build_visitor(0, 40, 55), straggler], 60, 10)
-    assert fleet.compute_ideal_rounds(quorum=2) == [(0, 5), (expected_time, 55)]
+    fleet = Fleet([build_visitor(5, 40, 55), build_visitor(5, 40, 55), straggler], 60, 10)
+    final_time = expected_time if expected_time < 40 + VISIT_SECONDS else 55
+    assert fleet.compute_ideal_rounds(quorum=2)[:2] == [(5, 5), (expected_time, final_time)]
 
 
 @pytest.mark.parametrize(("ideal_count", "expected_count"), [(3, 2), (5, 4), (6, 5), (11, 9)])

@@ -11,6 +11,7 @@ Role = Literal["always_on", "inbound", "outbound_only"]
 Interval = tuple[float, float]  # start and end, in seconds from the start of the schedule
 
 MIN_SESSION_SECONDS = 30.0  # also the timeout of a visit
+VISIT_SECONDS = 5.0  # the measured p99 of a visit, rounded up; see docs/performance.md
 MIN_IDEAL_ROUND_COUNT = 3  # with fewer, "all but one" would accept a network that stops
 
 
@@ -46,7 +47,7 @@ class Device:
     def find_confirmation_time(self, decision_time: float) -> float:
         """Return when the device first runs after `decision_time`, or infinity."""
         for session in self.sessions:
-            if decision_time < (session.start if session.is_visit else session.end):
+            if decision_time < (session.start + VISIT_SECONDS if session.is_visit else session.end):
                 return max(decision_time, session.start)
         return math.inf
 
@@ -69,7 +70,8 @@ class Fleet:
 
         From the vote that completes the quorum, it waits for `target` votes or their timeout. It
         then waits until every online device has voted, or for the straggler timeout. The round is
-        final once a majority of the devices has run since then. A visit takes no time.
+        final once a majority of the devices has run since then. A visit votes at its start, and
+        confirms for `VISIT_SECONDS`.
         """
         rounds: list[Interval] = []
         open_time = -1e-9  # sessions that start at time 0 vote at once
