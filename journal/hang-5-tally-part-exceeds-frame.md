@@ -31,4 +31,4 @@ with the default task was not run. The tally timeout does not grow with the tran
 
 **Reproduction.** Both scripts left their phones stopped, so since min-1 no round became final; they now start a majority once it is decided.
 In the script of the stalled round, the limit of 110 s now ends at the decision, and the confirmations get another 110 s: they took 72 s, since a
-server paces 3 MB of labels at the default 1 Mbit/s.
+server paces 3 MB of labels at the default 1 Mbit/s. With the original single limit of 110 s, two runs took 104 and 111 s, so that limit was missed once.

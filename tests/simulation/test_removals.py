@@ -273,6 +273,23 @@ def test_refused_batch_cancels_no_other():
     assert list(simulation.registered) == [0, 1, 2, 3, 4, 5]
 
 
+@pytest.mark.parametrize("second_submitter", [0, 1])
+def test_batches_that_together_leave_no_quorum_are_not_both_applied(second_submitter):
+    """After one batch, 4 of 6 peers run. After both, 2 of 4 would, and the quorum is 3."""
+    simulation = start_network(8, FIXED_RATES)
+    run_round(simulation, range(8))
+    simulation.stop_peers([6, 7])
+    submit_removals(simulation, 0, [2, 3])
+    submit_removals(simulation, second_submitter, [4, 5])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    assert simulation.chain.epoch.registry.removed in ({2, 3}, {4, 5})
+    refused_submitter = 0 if 2 in simulation.registered else second_submitter
+    assert get_status(simulation, refused_submitter).pending_removals.state == "refused"
+    voters = [peer for peer in simulation.registered if peer < 6]
+    assert sorted(run_round(simulation, voters).counted) == voters
+
+
 def test_batch_that_includes_its_submitter_is_applied_whole():
     members = [build_member(index, accepts_inbound=index < 6) for index in range(7)]
     simulation = start_network(members, FIXED_RATES)
