@@ -90,7 +90,10 @@ def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
     join_peers(simulation, 1)
     final_round = run_round(simulation, range(8))
 
-    assert final_round.decision.attempt == 2
+    assert list_abort_reasons(simulation) == [
+        "servers have returned from an outage or lost disks: peer 0",
+        "peers are joining or being removed",
+    ]
     assert final_round.counted[0] == get_vote_id(hash_integers(first_vector))
 
 

@@ -3,17 +3,22 @@
 import pytest
 
 from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
+    join_peers,
     list_abort_reasons,
+    list_running_peers,
     read_tally,
     run_round,
+    start_network,
     start_peers,
     submit_votes,
 )
-from tests.simulation.test_maintenance import start_servers_and_phones
+from tests.simulation.test_maintenance import remove_peers, start_servers_and_phones
 from tests.simulation.test_removals import submit_removals, wait_for_removal, wait_for_state
 
 SERVERS, PHONES = range(3), range(3, 12)
@@ -128,3 +133,49 @@ def test_stopped_server_is_removed_if_the_other_holders_know_no_vote():
     start_peers(simulation, ABSENT_SERVERS)
     submit_removals(simulation, 1, [0])
     wait_for_removal(simulation, [0])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_holder_that_was_cut_off_fetches_the_votes_of_the_open_round(seed):
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES), seed)
+    end_outage = start_outage(simulation, [seed], is_cut=True)
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, seed).first_missing_round == 1
+    end_outage()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    lose_disks(simulation, set(SERVERS) - {seed})
+    assert VOTER in run_round(simulation, range(VOTER)).counted
+
+
+def test_holder_fetches_an_admitted_vote_whose_fragment_has_not_reached_it():
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    holder = simulation.chain.epoch.layout.cells[0].holders[-1]
+    end_outage = start_outage(simulation, [holder], is_cut=True)
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    end_outage()
+    simulation.wait_until(
+        lambda: get_status(simulation, holder).first_missing_round == 1, 15, "the cell's log"
+    )
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    lose_disks(simulation, set(SERVERS) - {holder})
+    assert VOTER in run_round(simulation, range(VOTER)).counted
+
+
+def test_removed_holders_of_an_aborted_attempt_leave_no_round_missing():
+    simulation = start_network(6, FIXED_RATES)
+    simulation.add_node(build_member(6, is_intermittent=True))
+    start_peers(simulation, [6])
+    admit_votes(simulation, [6])
+    simulation.stop_peers([6])
+    join_peers(simulation, 4)
+    remove_peers(simulation, range(2, 6), 200)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    lose_disks(simulation, [0])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    assert 6 in run_round(simulation, list_running_peers(simulation)).counted

@@ -134,6 +134,7 @@ class Attempt:
         self._warm_up_time: float | None = self._clock.now + delay
         self._start_time = self._clock.now
         self._is_decided = False
+        self._was_cut_off = False  # until the repair of what this holder has missed is queued
         self._is_voting_reported = False
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
@@ -265,12 +266,13 @@ class Attempt:
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
     def find_missing_round(self) -> int | None:
-        """Return the first round that lacks its margin until a new layout, or the carry-over."""
+        """Return the first round that lacks its margin until a new attempt, or the carry-over."""
         layout = self.epoch.layout
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        return self.epoch.round_number if is_holder and self._is_carrying() else None
+        is_incomplete = is_holder and (self._was_cut_off or self._is_carrying())
+        return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
     def describe_disk(self) -> str:
         return self._freshness.describe_disk(self.epoch)
@@ -310,9 +312,11 @@ class Attempt:
             self.voter.check_timeouts()
             if self.voter.state == "none":
                 self._reminder.request_leader()
-        # The request of a server that the layout lacks causes the poll that shows its return.
-        if not self.is_ready or self._index in find_required_servers(self.epoch.layout):
+        if not self.is_ready or self._needs_renewal():
             self._send_freshness_request()
+        if self._was_cut_off and not self._heartbeats.lacks_quorum:
+            self._repair.repair_open_attempt()
+        self._was_cut_off = self._heartbeats.lacks_quorum and self._index in self.cell.rule.members
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self._probe_successors()
@@ -361,6 +365,13 @@ class Attempt:
             has_aborted_votes=bool(self._aborted_logs.read_voters()),
             lacking_logs=own if self._aborted_logs.is_incomplete else NO_PEERS,
         )
+
+    def _needs_renewal(self) -> bool:
+        """Return whether this is one of `ReturnedServers`. Its requests cause their polls."""
+        layout, status = self.epoch.layout, self._freshness.get_acceptor_status(self.epoch.height)
+        if status is AcceptorStatus.WIPED:
+            return self._index in layout.fleet_rule.servers
+        return self._index in find_required_servers(layout)
 
     def _is_carrying(self) -> bool:
         """The leader knows. Until a `round_status` shows that there is one, the holders answer."""

@@ -198,7 +198,7 @@ class Timing:
 
     @property
     def renewal_backoff_seconds(self) -> float:
-        """How long an attempt that follows an abort lasts before a returned server ends it."""
+        """The first delay of an abort for returned servers, if it may be a repetition."""
         return 2 * self.takeover_delay_seconds
 
     @property

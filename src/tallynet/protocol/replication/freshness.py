@@ -144,6 +144,7 @@ class Freshness:
             named = [*zip(joined, decision.join_nonces, strict=False)]
             named += decision.incarnations if decision.is_recovery else ()
             if (self._index, self._nonce) in named:
+                self._write_record(incarnation=self._nonce)
                 self._apply_proof(decision.height, is_held=False)
 
     def _apply_proof(self, height: int, is_held: bool) -> None:

@@ -1,7 +1,7 @@
 """Background work that restores this peer's share of the network's data.
 
 That share is the labels of all final rounds; the fragments of retained rounds, and the vote ids of
-expired ones, that the chain assigns to it; and, after a restart, its cell's logs and fragments of
+expired ones, that the chain assigns to it; and, after an outage, its cell's logs and fragments of
 the open round. While any of it may be missing from the fsynced disk, the status says so, and the
 removal of a server waits. An outbound-only peer has no share. What is proven lost is reported as
 lost, and is no longer missing.
@@ -23,6 +23,7 @@ from tallynet.protocol.messages.dispersal import FragmentKey
 from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
+from tallynet.protocol.roles.maintenance.missed_votes import MissedVotes
 from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
 from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
@@ -75,12 +76,14 @@ class Repair:
         self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
         self._backfills = (self._label_repair, self._vote_id_repair)
         self._queue = RepairQueue(environment, disk, history, freshness)
+        self._missed_votes = MissedVotes(environment, disk, history, height_states)
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
         self._fragment_budget = RepairBudget(environment)
         # By height: the last fragment of the failed transfer. The next one continues after it.
         self._blocked: dict[int, FragmentKey] = {}
         self._lost: dict[int, set[FragmentKey]] = {}  # by height; empty if only a closed set is
+        self._lost_open: dict[int, set[FragmentKey]] = {}  # the same for the open round
         self._lost_bases: dict[int, int] = {}  # by height of `_lost`: the labels that it needs
         self._has_failed = False  # whether the last job was blocked, or has found a loss
         self._retry_time = self._clock.now  # for a blocked height
@@ -125,6 +128,7 @@ class Repair:
         if not self._has_share:
             return None
         rounds = [backfill.find_missing_round() for backfill in self._backfills]
+        rounds.append(self._missed_votes.find_missing_round())
         return min(filter(None, [*rounds, *self._queue.rounds.values()]), default=None)
 
     def handle_decisions(self, ended_store: VoteStore | None) -> None:
@@ -136,6 +140,7 @@ class Repair:
         self._vote_id_repair.handle_decisions()
         first_height = history.get_last_height(history.first_retained_round)
         self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
+        self._lost_open = {}
         self._blocked = {h: key for h, key in self._blocked.items() if h in queue.rounds}
         # A leaving peer is a holder if no other server is reachable. A skipped height may have had
         # such holders, or no leaving peers.
@@ -157,6 +162,10 @@ class Repair:
             self._blocked = {}
         if self._job is not None and self._job.recovery is not None:
             self._end_job()
+
+    def repair_open_attempt(self) -> None:
+        """Copy the cell's log and this holder's fragments, as after a restart."""
+        self._queue.add_open_height()
 
     def handle_labels_request(self, sender: int, request: LabelsRequest) -> None:
         is_lost = self._label_repair.is_lost(request.round_number)
@@ -180,6 +189,8 @@ class Repair:
         for backfill in self._backfills:
             backfill.check_timeouts()
         self._check_lost_bases()
+        if self._missed_votes.check_votes():
+            self._queue.add_open_height()
         self._queue.examine_heights()
         if self._job is not None and not self._is_assigned(self._job):
             self._end_job()
@@ -272,12 +283,13 @@ class Repair:
                 votes = store.fetch_closed_set(cell)
             else:
                 votes = job.recovery.fetch_admissions()
-            if votes is None and self._check_loss(job, store.get_silent_sources(cell)):
+            is_search = votes is None and job.recovery is None
+            if is_search and self._check_loss(job, store.get_silent_sources(cell)):
                 continue
             if votes is None:
                 return None
             keys = {(*vote, fragment_index) for vote in votes.items()}
-            keys -= self._lost.get(job.height, set())
+            keys -= self._get_losses(job).get(job.height, set())
             missing += [key for key in keys if store.get_fragment(*key) is None]
         return missing
 
@@ -292,15 +304,15 @@ class Repair:
             missing.sort(key=lambda key: (key <= last_key, key))
             job.requested = missing[: self._compute_transfer_count()]
         # The source of a lost vote stays silent, so this peer asks the holders itself.
-        is_loss_likely = self._has_failed or job.height in self._lost
+        is_loss_likely = self._has_failed or job.height in self._get_losses(job)
         is_loss_likely |= self._fragment_budget.is_transfer_stalled
         for key in sorted(set(job.requested).intersection(missing)):
             height_state.reconstruction.request_fragment(*key, NO_PEERS)
-            if is_loss_likely and job.recovery is None:
+            if is_loss_likely:
                 rebuild = height_state.reconstruction.rebuild_vote(*key[:2])
                 if rebuild.vote is None and self._check_loss(job, rebuild.silent_sources):
                     self._outbox.count_mark(Mark.REPAIR_ABANDONED)
-                    self._lost[job.height].add(key)
+                    self._get_losses(job)[job.height].add(key)
                 elif job.is_blocked and rebuild.vote is None:  # its answers would grow stale
                     height_state.reconstruction.discard_rebuild(rebuild)
 
@@ -313,17 +325,21 @@ class Repair:
         else:
             job.is_blocked = base_round in self._label_repair.list_blocked_rounds()
 
+    def _get_losses(self, job: _Job) -> dict[int, set[FragmentKey]]:
+        """A loss in the open round is not reported: a later attempt can have that vote."""
+        return self._lost if job.recovery is None else self._lost_open
+
     def _compute_transfer_count(self) -> int:
         count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES / self._fragment_bytes)
         return max(1, int(count * self._fragment_budget.scale))
 
     def _check_loss(self, job: _Job, silent_sources: PeerSet | None) -> bool:
         """Record a failed search. Return whether every server that can return has answered it."""
-        if silent_sources is None or job.recovery is not None:
+        if silent_sources is None:
             return False
         servers = PeerSet.from_mask(self._history.epoch.layout.placement.is_dialable)
         if is_lost := is_absence_proven(silent_sources, servers):
-            self._lost.setdefault(job.height, set())
+            self._get_losses(job).setdefault(job.height, set())
         else:
             job.is_blocked = True
         return is_lost
@@ -334,6 +350,7 @@ class Repair:
                 self._job = None
                 if self._is_assigned(job):
                     self._queue.record_stored(job.height, job.assignments)
+                    self._missed_votes.exclude_lost(job.height, self._lost_open.get(job.height, ()))
                 self._blocked.pop(job.height, None)
                 self._outbox.notify_progress()
                 self._clock.schedule_check(self._clock.now)

@@ -67,6 +67,12 @@ class RepairQueue:
         self._last_round, self._last_height = history.last_final_round, epoch.height
         self._view = view
 
+    def add_open_height(self) -> None:
+        epoch = self._history.epoch
+        if epoch.height > BOOTSTRAP_HEIGHT:
+            self.rounds.setdefault(epoch.height, epoch.round_number)
+            self.assignments.setdefault(epoch.height, self._list_own_assignments(epoch))
+
     def postpone_height(self, height: int) -> None:
         self.rounds[height] = self.rounds.pop(height)
 

@@ -116,8 +116,7 @@ class AbortPolicy:
         if self._supervisor.has_enough_votes:
             return None
         if self._returned.is_renewal_due:
-            count = len(self._returned.peers)
-            return Mark.ABORTED_FOR_RENEWAL, f"servers that have returned without a share: {count}"
+            return Mark.ABORTED_FOR_RENEWAL, self._returned.abort_reason
         delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None

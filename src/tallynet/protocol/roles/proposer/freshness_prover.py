@@ -6,6 +6,7 @@ from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.genesis import Member
 from tallynet.protocol.replication.freshness_requests import FreshnessRequests
 
 # A wiped peer counts for no majority until the next height. So an attempt is renewed once they are
@@ -54,6 +55,13 @@ class FreshnessProver:
             return ()
         acceptors = self._epoch.registry.acceptors
         return tuple(sorted(pair for pair in polled.items() if pair[0] in acceptors))
+
+    def list_joining_incarnations(
+        self, joins: tuple[Member, ...], nonces: tuple[int, ...]
+    ) -> Incarnations:
+        """A process that the decision registers takes its nonce as its incarnation."""
+        pairs = zip(joins, nonces, strict=True) if self._epoch.names_incarnations else ()
+        return tuple((member.index, nonce) for member, nonce in pairs if not member.is_intermittent)
 
     def handle_poll_quorum(
         self, responders: Responders, is_complete: bool, has_confirmations: bool

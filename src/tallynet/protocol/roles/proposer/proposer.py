@@ -309,7 +309,7 @@ class Proposer:
         self._is_poll_complete = is_complete
         if is_complete:
             self.supervisor.losses.record_complete_poll(responders.members)
-        self._returned.handle_poll_quorum(responders.members, is_complete)
+        self._returned.handle_poll_quorum(responders, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
         self._clock.schedule_check(self._clock.now)
 
@@ -358,7 +358,8 @@ class Proposer:
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
-            incarnations=self._prover.list_incarnations(leader, is_recovery=False),
+            incarnations=self._prover.list_incarnations(leader, is_recovery=False)
+            + self._prover.list_joining_incarnations(joins, nonces),
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So

@@ -1,12 +1,19 @@
-"""The servers that answer polls again, and whose shares the layout needs for its margin."""
+"""The servers that answer polls, but count in full only after the next decision.
+
+Such a server has returned to a layout that needs it for its margin, or has a new disk. While one
+counts as wiped, moved servers do too.
+"""
 
 from collections import Counter
 from functools import cached_property
 
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.quorum import Responders
+from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.margins import find_required_servers
+from tallynet.protocol.records.decision import Abort
 
 
 class ReturnedServers:
@@ -19,28 +26,27 @@ class ReturnedServers:
         self._start_time = self._clock.now
 
     @property
-    def is_renewal_due(self) -> bool:
-        return any(self._clock.now >= self._start_time + self._compute_delay(p) for p in self.peers)
+    def abort_reason(self) -> str:
+        return f"servers have returned from an outage or lost disks: {format_peers(self.peers)}"
 
-    def handle_poll_quorum(self, responders: PeerSet, is_complete: bool) -> None:
-        returned = responders & find_required_servers(self._epoch.layout)
+    @property
+    def is_renewal_due(self) -> bool:
+        return bool(self.peers) and self._clock.now >= self._start_time + self._compute_delay()
+
+    def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
+        layout = self._epoch.layout
+        returned = responders.members & find_required_servers(layout)
+        returned |= responders.wiped & layout.fleet_rule.servers
         self.peers = returned if is_complete else self.peers | returned
 
-    def _compute_delay(self, server: int) -> float:
-        """An abort may have excluded `server` for its partial links, and the next one may again.
-
-        So the delay doubles with each return of that server in this round.
-        """
-        if self._epoch.attempt == 1:
-            return 0
-        return self._timing.renewal_backoff_seconds * 2.0 ** self._return_counts[server]
+    def _compute_delay(self) -> float:
+        """The delay doubles with each abort of this round for the same servers."""
+        count = self._reason_counts[self.abort_reason]
+        if self._epoch.attempt > 1 and self.peers <= self._epoch.layout.absent:
+            count += 1  # the last abort may have excluded them for their partial links
+        return self._timing.renewal_backoff_seconds * 2.0 ** (count - 1) if count else 0
 
     @cached_property
-    def _return_counts(self) -> Counter[int]:
-        heights, counts = self._epoch.aborted_heights, Counter[int]()
-        previous = self._history.get_decision(heights.start - 1).reachable
-        for height in heights:
-            reachable = self._history.get_decision(height).reachable
-            counts.update(reachable - previous)
-            previous = reachable
-        return counts
+    def _reason_counts(self) -> Counter[str]:
+        outcomes = (self._history.get_decision(h).outcome for h in self._epoch.aborted_heights)
+        return Counter(outcome.reason for outcome in outcomes if isinstance(outcome, Abort))
