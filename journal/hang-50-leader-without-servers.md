@@ -8,9 +8,11 @@
 The test showed the same mistake in voters: with two such servers, and votes only from phones, no other leader ever learned of a vote.
 
 **Fix.** `FailureDetector.select_backup` names a second recipient, the n-th server after the first for n = 1, 2, 1, 3, 1, 2, 1, 4... Asking all
-would connect every server to the proposer during an outage. A starting peer changes its backup every 8 s. A voter asks one only after its
+would connect every server to the proposer during an outage. A starting peer asks one once its leader has answered that a proposer finds no
+quorum, and changes it every 8 s. A first version asked after any 8 s without a reply: 277 phones on 3 servers of 128 kbit/s were then not
+ready in 90 s, in place of 45 s. A voter asks one only after its
 leader has reported for 15 s that no quorum is reachable, since a slow upload must not start a second leader, and keeps it for 30 s, since a
-backup leads only after 15 s of requests. On real processes, the round is final after 11 s.
+backup leads only after 15 s of requests. On real processes, the round is final after 17 s.
 
 **Not changed.** A membership change also goes to the first reachable leader only. A second route would keep a withdrawn join alive.
 

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -124,3 +125,19 @@ def test_phones_of_a_single_server_do_not_ping_each_other():
     simulation.hooks.on_send.append(record_destination)
     simulation.scheduler.advance_time(60)
     assert destinations == {0}
+
+
+def test_starting_phone_asks_no_backup_of_a_leader_that_is_only_slow():
+    simulation, destinations = start_mixed_fleet(3, 4), set()
+    leader = get_status(simulation, 0).cell_leader
+
+    def record_destination(process, destination, messages):
+        if process.index == 3 and FreshnessRequest in map(type, messages):
+            destinations.add(destination)
+
+    simulation.stop_peers([3])
+    simulation.network.lost_types.add(FreshnessReply)
+    simulation.hooks.on_send.append(record_destination)
+    simulation.start_peers([3])
+    simulation.scheduler.advance_time(40)
+    assert destinations == {leader}

@@ -132,7 +132,7 @@ class Attempt:
         self._retries = detector.create_retries()
         delay = max(environment.identity.timing.warm_up_delay_seconds, 2 * delivery_seconds)
         self._warm_up_time: float | None = self._clock.now + delay
-        self._start_time = self._clock.now
+        self._refusal_time: float | None = None  # of this peer's first refused `FreshnessRequest`
         self._is_decided = False
         self._was_cut_off = False  # until the repair of what this holder has missed is queued
         self._is_voting_reported = False
@@ -396,11 +396,10 @@ class Attempt:
         leader = self._detector.select_peer(self.cell.iterate_leaders(height))
         # A wiped process asks again at once: the first poll has shown whether it is tolerated.
         key = self._freshness.has_proof and height > BOOTSTRAP_HEIGHT
-        backup = self._detector.select_backup(
-            self.cell.iterate_leaders(height),
-            self._start_time,
-            self._timing.max_retry_delay_seconds,
-        )
+        backup, period = None, self._timing.max_retry_delay_seconds
+        if self._refusal_time is not None:  # after a mere delay, a backup would add to an overload
+            candidates = self.cell.iterate_leaders(height)
+            backup = self._detector.select_backup(candidates, self._refusal_time - period, period)
         for rank, peer in enumerate(dict.fromkeys((leader, backup))):
             if peer is not None and self._retries.should_transmit((key, rank), peer):
                 peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
@@ -411,6 +410,10 @@ class Attempt:
     def _handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level < self._router.top_level:
             self._forwarder.handle_request(sender, request)
+            is_leader = request.level == 0 and self.epoch.is_server(self._index)
+            if is_leader and self._forwarder.has_blocked_proposer:
+                refusal = RouteRefused(self.epoch.height, 0, NO_PEERS, is_from_leader=True)
+                self._outbox.send_message(sender, refusal)
         else:
             self._proposer.handle_freshness_request(sender, request)
 
@@ -526,6 +529,10 @@ class Attempt:
             self._report_forwarder.handle_loss(message)
 
     def _route_refusal(self, sender: int, refusal: RouteRefused) -> None:
+        if refusal.is_from_leader:
+            if self._refusal_time is None:
+                self._refusal_time = self._clock.now
+            return
         if refusal.proposer is None:
             self._router.check_address(refusal.level, refusal.cells)
         else:

@@ -66,3 +66,4 @@ class RouteRefused(AttemptMessage, tag=33):
     level: Natural
     cells: PeerSet
     proposer: PeerIndex | None = None
+    is_from_leader: bool = False  # to a starting peer: the sender's proposer finds no quorum

@@ -50,6 +50,10 @@ class FreshnessForwarder:
         self._levels: dict[int, _Level] = {}
         self._blocked_proposers = BlockedProposers(environment)
 
+    @property
+    def has_blocked_proposer(self) -> bool:
+        return bool(self._blocked_proposers.list_proposers())
+
     def handle_request(self, sender: int, request: FreshnessRequest) -> None:
         if request.level not in self._levels:
             self._levels[request.level] = _Level(
