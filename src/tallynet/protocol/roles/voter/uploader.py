@@ -67,6 +67,11 @@ class Uploader:
         self._upload_time = self._clock.now
         self._layout = epoch.layout
 
+    @property
+    def is_blocked(self) -> bool:
+        """Whether this peer has failed to disperse its vote, and no reachable delegate is left."""
+        return self._delegate == self._index and self._index in self._failed_delegates
+
     def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
         """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
         # Another upload costs another dispersal, so only a small vote is hedged, and not often.

@@ -60,6 +60,7 @@ class Voter:
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
+        self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
@@ -236,6 +237,9 @@ class Voter:
         for other in () if self._is_answered else self._select_other_leaders(leader):
             if other != leader:
                 self._request_admission(other, other, vote_id)
+        if self._uploader.is_blocked and not self._is_answered and leader != self._index:
+            # As a leader, it tells the proposer which holders it misses.
+            self._request_admission(self._index, self._index, vote_id)
         if self._should_disperse and not self._is_answered and self._may_upload(vote_id):
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
 
