@@ -1,6 +1,15 @@
-"""Outbound-only voters reach a leader that is no holder, and none of their cell's holders."""
+"""Outbound-only voters reach a leader that cannot get their votes counted."""
 
-from tests.simulation.support import list_abort_reasons, submit_votes
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    list_abort_reasons,
+    run_round,
+    start_network,
+    submit_votes,
+)
 from tests.simulation.test_connected_quorum import cut_links, start_mixed_fleet
 
 SERVER_COUNT, PEER_COUNT, QUORUM = 10, 20, 12
@@ -18,3 +27,28 @@ def test_abort_gives_other_holders_to_the_voters_that_the_quorum_needs():
 
     simulation.wait_for_round(1, 300)
     assert len(list_abort_reasons(simulation)) <= 2
+
+
+def test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quorum():
+    servers, core = (0, 1, 2, 3, 4, 8), [1, 3, 5, 6, 7, 10, 11, 12]
+    rates = [0, 20_000, 0, 0, 20_000, 256, 20_000, 20_000, 1_000, 20_000, 1_000, 256, 0]
+    members = [
+        build_member(index, accepts_inbound=index in servers, uplink_kbps=rate)
+        for index, rate in enumerate(rates)
+    ]
+    simulation = start_network(
+        members, FIXED_RATES, holders_per_cell=2, relay_fanout=3, straggler_timeout_seconds=3.0
+    )
+    peers = range(len(members))
+    for _ in range(3):
+        run_round(simulation, peers)
+    for source, destinations in [(0, set(core) - {7}), (8, peers)]:
+        sides = map(PeerSet.from_indices, ([source], destinations))
+        simulation.network.cuts.append(Cut(*sides, is_one_way=True))
+    cut_links(simulation, [9], set(peers) - {8, 9, 10})
+    simulation.network.path_mtus |= {2: 1_400, 4: 1_400}
+    submit_votes(simulation, [5])
+    simulation.scheduler.advance_time(60)  # the servers check their paths
+    submit_votes(simulation, [peer for peer in core if peer != 5])
+
+    simulation.wait_for_round(4, 600)
