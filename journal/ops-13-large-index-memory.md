@@ -7,26 +7,32 @@ while the help said one bit for each index.
 
 ## Cause
 
-The registry and the placement are arrays that are indexed by peer, so their size follows the highest index.
+The arrays of the registry, the placement and the layout were indexed by peer, so their size followed the highest index.
 
 ## Fix
 
-One key can reserve at most 131,072 indices, twice the largest roster, and the help states the cost of about 55 bytes
-for each index.
+They are indexed by *ordinal*, the number of registered peers with a lower index. Ordinals keep the order of the indices, and the hash that
+ranks a peer is still that of its index, so no layout changes. Code outside the placement uses the set `servers` in place of a mask.
+
+| growth of a peer's resident memory, one run each | before | after |
+| --- | --- | --- |
+| the original script: one key of 1,000,000, and a phone joins | over 50 MiB | 3 to 4 MiB |
+| 8 keys of 125,000, and a phone and a server join | 72 to 102 MiB | 9 to 14 MiB |
 
 ## Cost
 
-A larger capacity needs several keys, which together still cost that memory.
+Once an index is unused, the lookup of a higher one is a binary search. Its time was not measured.
+
+What still follows the highest index: a set of peers has one bit for each, up to 128 KiB, and some temporary arrays have an element. The largest are
+those of a decision's uplink rates, whose format has one byte for each index: they peak at 13 MB, and are not kept.
 
 ## Test
 
-`tests/cli/test_command_effects.py`: `test_capacity_that_would_cost_every_peer_its_memory_is_refused`.
+`tests/protocol/test_layout.py`: `test_no_array_has_elements_for_unused_indices`, and `test_layout_with_unused_indices_is_unchanged`, whose
+digest is from the code before the fix. Both versions also gave equal layouts, delegates and tally parts for 600 random registries with
+unused indices, joins, removals and corrected rates.
 
 ## Attempts and wrong guesses
 
-Dense arrays would need a mapping from index to position throughout the placement, which is part of the disk format.
-
-## Reproduction
-
-The script's capacity of 1,000,000 is now refused, so it uses the largest that is accepted. A peer then grows by 8 MiB, against
-the same limit of 30; the script does not cover several keys.
+The first fix limited a key to 131,072 indices, and the script was reduced to that. A second reader, a model, rejected it: 8 keys reached
+the old cost. That limit is removed. Its reason was a wrong guess, that dense arrays would change the disk format.

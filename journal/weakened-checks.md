@@ -47,3 +47,32 @@ The output of the first two failures was not kept, so it is not proven that they
 ## Wrong guess
 
 A first test expected `isolated` from the last running server. Only a peer that accepts no connections reports that, as `test_fleet_api.py` checks.
+
+## The second reader's verdicts
+
+A model that wrote none of the changes read each replaced test and script, at 11e97d8. It ran some of the tests, but none of the replaced scripts.
+It found six checks less strict than before. Each now has the correction that it asked for:
+
+| check | verdict | correction |
+| --- | --- | --- |
+| The script of ops-13 | Rejected: the workload fell from 1,000,000 to 131,072, and several keys still showed the bug. | The original script applies; see [ops-13](ops-13-large-index-memory.md). |
+| `_check_stored_set` | It excused a missing removed voter in retained rounds too. | Only in expired rounds. |
+| Seeds with `is_handover` | 7% of the seeds lost their general faults, among them 908 and 21584 of `FAILED_SEEDS`. | `test_seeds.py` also runs each without the handover. |
+| The ideal server of `sleeping_fleet` | The old limit was impossible after min-1, but the new ideal, 7 rounds, was below the real 8. | A visit confirms for 5 s, the measured p99. The ideal is 8, and a pass needs 7 in place of 6. |
+| The script of vote-8, `aborted` | The abort had 100 + 100 s in place of 30 + 100 s. | One deadline of 100 s; the whole script took 78 s. |
+| `vote_unknown` in the simulator | Any lost disk excused it. | Only one that was lost after the last acknowledgement. |
+
+It accepted the others:
+
+- **The old check required a bug, or was impossible:** the refused batch (ret-40); finality without phones in hang-1, hang-5 and disk-6 (min-1);
+  `membership_change_missing`; the join test; tests in `test_maintenance.py`, `test_intermittent.py` and `runtime/test_divergence.py`.
+- **Only the set-up changed:** ops-4, learn-6, the frame of pending removals, the embedding example, and two tests of catching up.
+- **Narrow exemptions:** a repeated 409, the two of sim-50, and `FaultBounds._can_announce` and `_is_wiped`, which follow intended costs.
+- **disk-7, disk-9 and min-3** are as strict, but show a recovery with the operator's key, and not an automatic one.
+
+Three of its remarks led to changes. The exemption of a corrupt fragment now applies only to its destination.
+`test_batches_that_together_leave_no_quorum_are_not_both_applied` restores a case that the test of merged changes had lost. The entry
+of hang-5 records the run that missed the original limit.
+
+It left one point unconfirmed: `test_reports_of_a_lost_vote...` changed its voter from 1 to 0, since voter 1 now sends no report. The rule
+that silence is no proof would explain that.

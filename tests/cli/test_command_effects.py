@@ -192,9 +192,10 @@ def test_second_spelling_of_a_cohort_is_refused(create_stopped_cluster):
     sign_device(directory, "c")
 
 
-def test_capacity_that_would_cost_every_peer_its_memory_is_refused(create_stopped_cluster):
-    output = sign_order("add", create_stopped_cluster(1), "a", "--capacity", 10**6, exit_code=2)
-    assert "is not in the range" in output
+def test_capacity_is_limited_only_by_the_unused_indices(create_stopped_cluster):
+    cluster = create_stopped_cluster(1)
+    sign_order("add", cluster, "a", "--capacity", 10**6)
+    assert "indices" in sign_order("add", cluster, "b", "--capacity", 10**5, exit_code=1)
 
 
 def test_revoking_the_index_of_a_refused_device_removes_no_other(

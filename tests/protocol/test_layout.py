@@ -4,15 +4,17 @@ from collections import Counter
 from itertools import islice
 from random import Random
 
+import numpy as np
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.genesis import Member, Settings
+from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import Placement
 from tallynet.protocol.placement.task_graph import Task, TaskGraph, TaskKind
 from tallynet.protocol.records.registry import Registry
+from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.simulation.scenario import build_member
 
 DEFAULT_SETTINGS = Settings()
@@ -333,3 +335,37 @@ def test_layout_is_unchanged():
     digest = hashlib.sha256(repr((cells, graph.tally_part_starts)).encode()).hexdigest()
     assert graph.root == Task(4, 0, 0)
     assert digest[:16] == "2774721ca15fd57e"
+
+
+def build_sparse_layout():
+    """Return the layout of 300 peers with indices up to 1,046,500, after joins and removals."""
+    members = [
+        build_member(3_500 * number, UPLINKS_KBPS[number % 10], "ab"[number % 2], number % 7 != 6)
+        for number in range(300)
+    ]
+    removals = [Removal(member.index) for member in members[::25]]
+    rates = decode_uplinks({member.index: 64 for member in members[::9]})
+    registry = Registry(members[:100]).apply_changes(members[:99:-1], removals, rates)
+    indices = list(registry.members)
+    return build_layout(registry, absent=indices[10:30], absent_at_rebalance=indices[:20])
+
+
+def test_layout_with_unused_indices_is_unchanged():
+    layout = build_sparse_layout()
+    cells = [(cell.holders, cell.other_voters, cell.slice_count) for cell in layout.cells]
+    orders = list(layout.ranked), list(layout.iterate_repairers(2, 0, 0))
+    part_starts = TaskGraph(Settings(), layout).tally_part_starts
+    digest = hashlib.sha256(repr((cells, orders, part_starts)).encode()).hexdigest()
+    assert digest[:16] == "595b1c95676b7dbf"
+
+
+def test_no_array_has_elements_for_unused_indices():
+    layout = build_sparse_layout()
+    members = layout.placement.registry.members
+    lengths = [
+        len(value)
+        for owner in (members, layout.placement, layout, layout.cells)
+        for value in vars(owner).values()
+        if isinstance(value, np.ndarray | memoryview)
+    ]
+    assert max(lengths) == len(members)

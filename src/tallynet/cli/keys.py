@@ -23,8 +23,6 @@ from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.documents import read_document, write_document
 
-MAX_CAPACITY = 2**17  # about 7 MiB on every peer
-
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
 output_option = click.option(
     "--output", type=OUTPUT_FILE, required=True, help="File for the signed orders."
@@ -41,10 +39,9 @@ def keys() -> None:
 @click.argument("enrollment_directory", type=OUTPUT_DIRECTORY)
 @click.option(
     "--capacity",
-    type=click.IntRange(1, MAX_CAPACITY),
+    type=click.IntRange(min=1),
     default=1_000,
-    help="Devices that the key can enroll. Once a higher index has joined, each one, used or not, "
-    "costs every peer about 55 bytes of memory.",
+    help="Devices that the key can enroll. Each unused index enlarges sets of peers by one bit.",
 )
 @output_option
 @peer_option

@@ -22,7 +22,7 @@ class ContactWriter:
 
     def save_servers(self, registry: Registry) -> None:
         """Start a write if `registry` has a new server, or if the last write has failed."""
-        servers = registry.indices & PeerSet.from_mask(registry.members.is_dialable)
+        servers = registry.servers
         if servers - self._saved_peers:
             self._saved_peers |= servers
             self._thread = self._thread or WriterThread()

@@ -95,7 +95,7 @@ class PartialLinks:
         layout, peers = self._simulation.chain.epoch.layout, self._simulation.registered
         if pattern is _Pattern.OWN_CELL and (cell := layout.get_cell(peer)) is not None:
             return cell.voters
-        outbound_only = peers - PeerSet.from_mask(layout.placement.is_dialable)
+        outbound_only = peers - layout.placement.servers
         if pattern is _Pattern.OUTBOUND_ONLY and outbound_only:
             return outbound_only
         count = self._random.randint(1, len(peers))

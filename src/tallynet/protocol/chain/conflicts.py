@@ -80,10 +80,8 @@ class ChainConflicts:
             self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
             self._clock.schedule_check(self._ping_time)
             # An outbound-only peer cannot be dialled, so its conflict lasts only while it sends.
-            is_dialable = self._history.epoch.layout.placement.is_dialable
-            silent = (
-                peer for peer in peers if not (is_dialable[peer] or peer in self._recent_peers)
-            )
+            servers = self._history.epoch.registry.servers
+            silent = (peer for peer in peers if not (peer in servers or peer in self._recent_peers))
             self._peers -= PeerSet.from_indices(silent)
             self._recent_peers = set()
             if self.peers != peers:

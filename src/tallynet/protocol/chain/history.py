@@ -61,9 +61,9 @@ class Epoch:
 
     def is_server(self, peer: int) -> bool:
         """Return whether `peer` can be chosen to relay, forward, merge, propose or repair."""
-        placement = self.layout.placement
-        return peer in self.registry.members and bool(
-            placement.is_dialable[peer] or placement.is_preferred_holder[peer]
+        members = self.registry.members
+        return (ordinal := members.find_ordinal(peer)) is not None and bool(
+            members.dialable_mask[ordinal] or self.layout.placement.preferred_holder_mask[ordinal]
         )
 
 

@@ -126,11 +126,11 @@ def assign_delegates(placement: Placement, cell_index: int, height: int) -> Mapp
     A voter gets none if sending its own is faster. The leader and the proposer have enough to send,
     and get no voter. Relaying the labels counts as one vote.
     """
-    is_available = placement.reachable.build_mask(placement.index_limit) & placement.is_dialable
+    members, get_rate = placement.registry.members, placement.get_rate
+    is_available = members.build_mask(placement.reachable) & members.dialable_mask
     cell = LazyCells(placement, is_available)[cell_index]
     relays = placement.ranked[: placement.relay_count]
     is_relay = np.isin(cell.holders, relays).tolist()
-    members, get_rate = placement.registry.members, placement.get_rate
     proposer = placement.ranked[
         (placement.worker_count - 1 - get_proposer_offset(height)) % placement.worker_count
     ]

@@ -19,7 +19,6 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
-    NO_POSITION,
     PROPOSER_COUNT,
     Indices,
     Mask,
@@ -165,7 +164,7 @@ class LazyCells:
     def __init__(self, placement: Placement, is_available: Mask) -> None:
         self._placement = placement
         self._is_available = is_available
-        self._is_preferred = is_available & placement.is_preferred_holder
+        self._is_preferred = is_available & placement.preferred_holder_mask
         self._cells: dict[int, Cell] = {}
 
     def __len__(self) -> int:
@@ -182,12 +181,14 @@ class LazyCells:
 
     def _build_cell(self, index: int) -> Cell:
         placement, is_available = self._placement, self._is_available
-        voters, is_preferred = placement.list_voters(index), self._is_preferred
-        peers = _swap_unavailable(voters, placement.high_bandwidth_count, is_preferred)
+        ordinals, is_preferred = placement.list_voter_ordinals(index), self._is_preferred
+        order = _swap_unavailable(ordinals, placement.high_bandwidth_count, is_preferred)
         # A parity holder has no task, so it can change its index without a new connection.
-        peers = _swap_unavailable(peers, placement.slice_count, is_preferred)
-        peers = peers[np.lexsort((~is_preferred[peers], ~is_available[peers]))]
-        holder_count = max(placement.minimum_holder_count, int(is_available[voters].sum()))
+        order = _swap_unavailable(order, placement.slice_count, is_preferred)
+        order = order[np.lexsort((~is_preferred[order], ~is_available[order]))]
+        holder_count = max(placement.minimum_holder_count, int(is_available[ordinals].sum()))
+        members = placement.registry.members
+        voters, peers = members.peers[ordinals], members.peers[order]
         holders = tuple(peers[: min(holder_count, placement.cell_holder_count)].tolist())
         # A cell never counts on a wiped holder, since an abort is always available instead.
         rule = QuorumRule(PeerSet.from_indices(holders), max(1, len(holders) // 10))
@@ -202,7 +203,7 @@ class LazyCells:
             rule.members | PeerSet.from_indices(others),
             rule,
             placement.find_slow_peers(holders[: placement.high_bandwidth_count]),
-            tuple(itertools.compress(others, placement.is_dialable[list(others)].tolist())),
+            tuple(peer for peer in others if peer in placement.servers),
         )
 
 
@@ -214,33 +215,35 @@ class Layout:
         reachable: PeerSet,
         leaving: PeerSet = NO_PEERS,
     ) -> None:
-        registry, peer_count = placement.registry, len(placement.ranked)
+        registry, members = placement.registry, placement.registry.members
+        self._find_ordinal = members.find_ordinal
         self.placement = placement
         self.reachable = reachable & registry.acceptors
         self.absent = registry.acceptors - reachable
         self.leaving = leaving & registry.indices  # they vote and accept, but get no other role
         self.slice_count = placement.slice_count
-        self._is_available = (self.reachable - leaving).build_mask(
-            placement.index_limit
-        ) & placement.is_dialable
+        self._is_available = members.build_mask(self.reachable - leaving) & members.dialable_mask
         self.cells = LazyCells(placement, self._is_available)
 
         self._fanout = placement.relay_fanout
         self._relay_count = placement.relay_count
         # The first positions are the workers, which include the inner nodes of the relay tree.
-        ranked = _swap_unavailable(placement.ranked, placement.worker_count, self._is_available)
-        self._nodes = np.full(placement.index_limit, NO_POSITION, np.int32)  # by peer
-        self._nodes[ranked] = np.arange(peer_count)
+        ranked = _swap_unavailable(
+            placement.ranked_ordinals, placement.worker_count, self._is_available
+        )
+        self._nodes = np.empty(len(members), np.int32)  # by ordinal
+        self._nodes[ranked] = np.arange(len(members))
         # Unlike an array, a `memoryview` has elements of type `int`.
-        self.ranked: Sequence[int] = ranked.data
+        self.ranked: Sequence[int] = members.peers[ranked].data
         self._workers = self.ranked[: placement.worker_count]
         start = min(self._relay_count, 2 * len(self._workers) // 3)
         stop = max(start + 1, len(self._workers) - PROPOSER_COUNT)
         self._relay_substitutes = self._workers[start:stop]
-        ring = placement.ring[self._is_available[placement.ring]]
-        self._ring: Sequence[int] = (ring if len(ring) else placement.ring).data
+        ring = placement.ring_ordinals[self._is_available[placement.ring_ordinals]]
+        ring = ring if len(ring) else placement.ring_ordinals
+        self._ring: Sequence[int] = members.peers[ring].data
 
-        servers = registry.acceptors & PeerSet.from_mask(registry.members.is_dialable)
+        servers = registry.servers
         self.fleet_rule = replace(build_fleet_rule(settings, registry.acceptors), servers=servers)
 
     def has_enough_replacements(self) -> bool:
@@ -253,9 +256,9 @@ class Layout:
         )
 
     def get_cell(self, voter: int) -> Cell | None:
-        if self.get_node(voter) is None:
+        if (ordinal := self._find_ordinal(voter)) is None:
             return None
-        return self.cells[self.placement.cell_indices.item(voter)]
+        return self.cells[self.placement.cell_indices.item(ordinal)]
 
     def is_holder(self, peer: int) -> bool:
         return (cell := self.get_cell(peer)) is not None and peer in cell.rule.members
@@ -327,8 +330,8 @@ class Layout:
         return range(first_child, min(first_child + self._fanout, len(self.ranked)))
 
     def get_node(self, peer: int) -> int | None:
-        node = self._nodes.item(peer) if peer < len(self._nodes) else NO_POSITION
-        return None if node == NO_POSITION else node
+        ordinal = self._find_ordinal(peer)
+        return None if ordinal is None else self._nodes.item(ordinal)
 
     def get_parent_node(self, node: int) -> int:
         return node // self._fanout - 1
@@ -382,8 +385,8 @@ class Layout:
 
     @cached_property
     def _others(self) -> list[int]:
-        ring, is_dialable = set(self._ring), self.placement.is_dialable
-        return [peer for peer in self.ranked if is_dialable[peer] and peer not in ring]
+        others = set(self.placement.servers).difference(self._ring)
+        return [peer for peer in self.ranked if peer in others]
 
 
 def build_fleet_rule(settings: Settings, members: PeerSet) -> QuorumRule:

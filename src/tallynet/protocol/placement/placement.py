@@ -34,14 +34,13 @@ HIGH_BANDWIDTH_PERCENT = 35  # the share of the holders that is preferred for ex
 MAX_FANOUT_FACTOR = 3  # over the lowest; each child costs a relay one copy of the labels
 PROPOSER_COUNT = 4  # the last workers propose in turn, and have no task while there are others
 SPARE_PERCENT = 10  # of the relays: so many equally fast peers can replace unreachable workers
-NO_POSITION = -1
 # The rules for a new placement. Version 0, of formats 1 to 3, has no minimum size of a cell.
 PLACEMENT_VERSION = 1
 # A majority of a smaller cell does not survive one lost disk.
 MINIMUM_CELL_SIZE = 3
 
 Indices = NDArray[np.int32]
-Mask = NDArray[np.bool_]  # by peer index
+Mask = NDArray[np.bool_]  # by ordinal; see `Registry.members`
 _Integers = TypeVar("_Integers", int, NDArray[np.uint64])
 
 
@@ -81,24 +80,23 @@ class Placement:
         self.registry = registry
         self.reachable = reachable & registry.acceptors
         members = registry.members
-        self.index_limit = limit = len(members.is_dialable)
-        is_registered = registry.indices.build_mask(limit)
-        is_reachable = self.reachable.build_mask(limit)
-        self.is_dialable: Mask = members.is_dialable & is_registered
+        self.index_limit = members.index_limit
+        self.servers = registry.servers
+        # The arrays below hold ordinals or are indexed by them, and do not grow with the indices.
+        is_reachable, is_dialable = members.build_mask(self.reachable), members.dialable_mask
         uplinks = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)
         uplink_bits = np.frexp(uplinks)[1]  # the bit lengths
         # Reachable peers come first, then those that accept connections, then the faster ones.
         # Intermittent peers come last.
-        classes = 2 * ~is_reachable + ~self.is_dialable + members.is_intermittent
+        classes = 2 * ~is_reachable + ~is_dialable + members.intermittent_mask
         ranks = (classes * 128 - uplink_bits).astype(np.int16)
 
         # The hash orders peers of equal rank, and does not depend on the other peers.
-        peers = _sort_by_hash(limit)
-        peers = peers[is_registered[peers]]
+        peers = _sort_by_hash(members.peers.tobytes())
         self._by_rank: Indices = peers[_sort_stably(ranks[peers])]
-        is_fast = self.is_dialable & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
+        is_fast = is_dialable & (uplink_bits >= LOW_BANDWIDTH_KBPS.bit_length())
         candidate_count = _count_holder_candidates(
-            int((is_reachable & self.is_dialable).sum()), int((is_reachable & is_fast).sum())
+            int((is_reachable & is_dialable).sum()), int((is_reachable & is_fast).sum())
         )
         cell_size = settings.holders_per_cell
         if candidate_count > LARGE_NETWORK_HOLDER_COUNT:
@@ -116,7 +114,7 @@ class Placement:
         self.leader_count = self.high_bandwidth_count // 12
 
         holders, others = np.split(self._by_rank, [self.cell_count * self.cell_holder_count])
-        self.cell_indices: Indices = np.full(limit, NO_POSITION, np.int32)  # by peer
+        self.cell_indices: Indices = np.empty(len(peers), np.int32)  # by ordinal
         strata = ranks.astype(np.int64) * len(members.cohort_names) + members.cohort_numbers
         for group in (holders, others):
             group = group[_sort_stably(strata[group])]
@@ -124,34 +122,42 @@ class Placement:
         # A MERGE executor lists the voters of 32 cells while the round waits for it.
         cell_type = np.min_scalar_type(self.cell_count)
         self._cells_by_rank = self.cell_indices[self._by_rank].astype(cell_type)
-        self.ranked: Indices = np.concatenate([self._interleave_cells(holders), others])
-        is_holder = np.zeros(limit, np.bool_)
+        ranked = np.concatenate([self._interleave_cells(holders), others])
+        is_holder = np.zeros(len(peers), np.bool_)
         is_holder[holders] = True
-        self.is_preferred_holder: Mask = is_holder | is_fast
-        self.ring: Indices = peers[is_holder[peers]]  # the holders in the order of their hashes
+        self.preferred_holder_mask: Mask = is_holder | is_fast
+        self.ring_ordinals: Indices = peers[is_holder[peers]]  # in the order of their hashes
         # The relay tree has no more inner nodes than there are holders.
         minimum_fanout = max(settings.relay_fanout, -(-len(peers) // len(holders)))
-        self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[self.ranked])
+        self.relay_fanout = _select_fanout(minimum_fanout, uplink_bits[ranked])
         self.relay_count = (len(peers) - 1) // self.relay_fanout
-        self.worker_count = min(self._count_workers(uplink_bits[self.ranked]), len(holders))
+        self.worker_count = min(self._count_workers(uplink_bits[ranked]), len(holders))
         # A proposer sends as many copies of the labels as a relay, so the last workers are the
         # fastest of those that do not relay.
-        free_workers = self.ranked[self.relay_count : self.worker_count]
+        free_workers = ranked[self.relay_count : self.worker_count]
         free_workers[:] = free_workers[_sort_stably(-ranks[free_workers])]
+        self.ranked_ordinals: Indices = ranked
+
+    @property
+    def ranked(self) -> Indices:
+        """The peer indices of `ranked_ordinals`."""
+        return self.registry.members.peers[self.ranked_ordinals]
 
     @property
     def has_undersized_cells(self) -> bool:
         """Whether fewer cells would have been safer. Only version 0 has such cells."""
         return self.cell_count > 1 and self.cell_holder_count < MINIMUM_CELL_SIZE
 
-    def list_voters(self, cell_index: int) -> Indices:
-        """Return the voters of a cell, fastest first."""
+    def list_voter_ordinals(self, cell_index: int) -> Indices:
+        """Return the ordinals of the voters of a cell, fastest first."""
         voters: Indices = self._by_rank[self._cells_by_rank == cell_index]
         return voters
 
     def get_rate(self, peer: int) -> int:
         """Return the uplink rate in kbit/s, up to the highest that a measurement can check."""
-        return min(int(self.registry.members.uplink_kbps[peer]) or DEFAULT_UPLINK_KBPS, MAX_KBPS)
+        members = self.registry.members
+        kbps: int = members.uplink_kbps.item(members.get_ordinal(peer))
+        return min(kbps or DEFAULT_UPLINK_KBPS, MAX_KBPS)
 
     def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:
         """Return those of `peers` whose uplink has at most half of their median rate."""
@@ -198,8 +204,10 @@ class Placement:
 
 
 @lru_cache(maxsize=1)
-def _sort_by_hash(index_limit: int) -> Indices:
-    return np.argsort(mix_integers(np.arange(index_limit, dtype=np.uint64))).astype(np.int32)
+def _sort_by_hash(peer_bytes: bytes) -> Indices:
+    """Return the ordinals in the order of the hashes of their indices (`np.int32`)."""
+    peers = np.frombuffer(peer_bytes, np.int32).astype(np.uint64)
+    return np.argsort(mix_integers(peers)).astype(np.int32)
 
 
 def _sort_stably(keys: NDArray[np.integer[Any]]) -> NDArray[np.intp]:

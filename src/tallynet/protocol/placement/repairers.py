@@ -71,7 +71,7 @@ class RepairView:
 @lru_cache(maxsize=2)
 def build_repair_view(layout: Layout, recently_reachable: PeerSet) -> RepairView:
     placement = layout.placement
-    servers = PeerSet.from_mask(placement.is_dialable) - layout.leaving
+    servers = placement.servers - layout.leaving
     available, present = servers & layout.reachable, servers & recently_reachable
     always_on = placement.registry.acceptors - layout.leaving
     cell_count = max(1, round(placement.cell_count * len(present) / max(1, len(available))))
@@ -137,7 +137,7 @@ def iterate_earlier_servers(current: Layout) -> Iterator[int]:
 
     Those are all servers of a small network, also after joins have made it a large one.
     """
-    servers = PeerSet.from_mask(current.placement.is_dialable)
+    servers = current.placement.servers
     oldest = PeerSet.from_indices(islice(servers - current.leaving, SMALL_RING_SIZE))
     leaving = servers & current.leaving
     reachable = current.reachable

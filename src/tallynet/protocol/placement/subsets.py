@@ -21,9 +21,8 @@ class Subset:
     def from_cells(cls, layout: Layout, cells: PeerSet) -> "Subset":
         """List the voters of `cells` in ascending order."""
         check_set_limit(cells, len(layout.cells), "cell indices")
-        # The additional element is that of `NO_POSITION`.
-        is_voter = cells.build_mask(len(layout.cells) + 1)[layout.placement.cell_indices]
-        return cls(layout, np.flatnonzero(is_voter).astype(np.int32))
+        is_voter = cells.build_mask(len(layout.cells))[layout.placement.cell_indices]
+        return cls(layout, layout.placement.registry.members.peers[is_voter])
 
     @classmethod
     def from_subtree(cls, layout: Layout, node: int) -> "Subset":

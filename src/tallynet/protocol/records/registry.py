@@ -16,7 +16,6 @@ from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.records.uplinks import NO_RATES, Rates, merge_rates
 
-_UNREGISTERED = -1
 _NO_JOINS = PackedMembers.pack_members(())
 
 
@@ -26,42 +25,70 @@ def compute_share(count: int, percent: int) -> int:
 
 
 class _MembersByIndex(Mapping[int, Member]):
-    """Looks a member up in the genesis or among the later joins, and applies its corrected rate."""
+    """Looks a member up in the genesis or among the later joins, and applies its corrected rate.
+
+    A peer's *ordinal* is the number of registered peers with a lower index. All arrays are indexed
+    by ordinal, since enrollment keys can leave up to 2**20 indices unused.
+    """
 
     def __init__(self, initial: PackedMembers, joins: PackedMembers, removed: frozenset[int]):
         self.initial, self.joins = initial, joins
         columns = np.concatenate([initial.columns, joins.columns])
-        limit = int(columns["index"].max(initial=-1)) + 1
-        # All arrays are indexed by peer. `positions` count through `initial`, then `joins`.
-        self.positions = np.full(limit, _UNREGISTERED, np.int32)
-        self.positions[columns["index"]] = np.arange(len(columns))
-        self.positions[[index for index in removed if index < limit]] = _UNREGISTERED
-        self.indices = PeerSet.from_mask(self.positions != _UNREGISTERED)
-        self.is_dialable: NDArray[np.bool_] = columns["is_dialable"][self.positions]
-        self.is_intermittent: NDArray[np.bool_] = columns["is_intermittent"][self.positions]
-        self.acceptors = self.indices - PeerSet.from_mask(self.is_intermittent)
-        self.uplink_kbps: Rates = columns["uplink_kbps"][self.positions]
+        # Positions count through `initial`, then `joins`. The last entry of an index applies.
+        peers, positions = np.unique(columns["index"][::-1], return_index=True)
+        is_kept = ~np.isin(peers, list(removed))
+        self._positions = (len(columns) - 1 - positions[is_kept]).astype(np.int32)
+        self.peers: NDArray[np.int32] = peers[is_kept]  # ascending
+        self.index_limit = int(peers.max(initial=-1)) + 1  # above removed peers too
+        self.dialable_mask: NDArray[np.bool_] = columns["is_dialable"][self._positions]
+        self.intermittent_mask: NDArray[np.bool_] = columns["is_intermittent"][self._positions]
+        self.indices = self.build_set(np.ones(len(self.peers), np.bool_))
+        self.acceptors = self.build_set(~self.intermittent_mask)
+        self.servers = self.build_set(self.dialable_mask)
+        self.uplink_kbps: NDArray[np.int32] = columns["uplink_kbps"][self._positions]
         self.cohort_names = sorted({*initial.cohorts, *joins.cohorts})
         numbers = np.concatenate([self._number_cohorts(initial), self._number_cohorts(joins)])
-        self.cohort_numbers: NDArray[np.int32] = numbers[self.positions]
-        self._count = len(self.indices)
+        self.cohort_numbers: NDArray[np.int32] = numbers[self._positions]
+        self._peer_view = self.peers.data  # its elements have the type `int`
+
+    def find_ordinal(self, index: int) -> int | None:
+        """Return None if `index` is not registered."""
+        peers = self._peer_view
+        if 0 <= index < len(peers) and peers[index] == index:
+            return int(index)
+        ordinal = bisect.bisect_left(peers, index)
+        return ordinal if ordinal < len(peers) and peers[ordinal] == index else None
+
+    def get_ordinal(self, index: int) -> int:
+        if (ordinal := self.find_ordinal(index)) is None:
+            raise KeyError(index)
+        return ordinal
+
+    def build_mask(self, peers: PeerSet) -> NDArray[np.bool_]:
+        """Return whether each ordinal's peer is in `peers`."""
+        return (peers & self.indices).build_mask(self.index_limit)[self.peers]
+
+    def build_set(self, mask: NDArray[np.bool_]) -> PeerSet:
+        """Invert `build_mask`."""
+        mask_by_index = np.zeros(self.index_limit, np.bool_)
+        mask_by_index[self.peers] = mask
+        return PeerSet.from_mask(mask_by_index)
 
     def __getitem__(self, index: int) -> Member:
-        if index not in self:
-            raise KeyError(index)
-        position, count = self.positions.item(index), len(self.initial)
+        ordinal = self.get_ordinal(index)
+        position, count = self._positions.item(ordinal), len(self.initial)
         member = self.initial[position] if position < count else self.joins[position - count]
-        kbps = self.uplink_kbps.item(index)
+        kbps = self.uplink_kbps.item(ordinal)
         return member if kbps == member.uplink_kbps else replace(member, uplink_kbps=kbps)
 
     def __contains__(self, index: Any) -> bool:
-        return 0 <= index < len(self.positions) and self.positions.item(index) != _UNREGISTERED
+        return self.find_ordinal(index) is not None
 
     def __iter__(self) -> Iterator[int]:
-        return iter(self.indices)
+        return iter(self._peer_view)
 
     def __len__(self) -> int:
-        return self._count
+        return len(self.peers)
 
     def _number_cohorts(self, members: PackedMembers) -> NDArray[np.int32]:
         numbers = [bisect.bisect_left(self.cohort_names, name) for name in members.cohorts]
@@ -85,6 +112,11 @@ class Registry:
         return self.members.acceptors
 
     @property
+    def servers(self) -> PeerSet:
+        """The peers that can be dialled."""
+        return self.members.servers
+
+    @property
     def has_intermittent_peers(self) -> bool:
         return self.indices != self.acceptors
 
@@ -94,7 +126,7 @@ class Registry:
         return {
             name: indices
             for number, name in enumerate(self.members.cohort_names)
-            if (indices := PeerSet.from_mask(numbers == number) & self.indices)
+            if (indices := self.members.build_set(numbers == number))
         }
 
     def is_unused_index(self, index: int) -> bool:
@@ -113,11 +145,12 @@ class Registry:
         if joins or registry.removed != self.removed:
             joined = PackedMembers.pack_members([*old.joins, *joins]) if joins else old.joins
             members = _MembersByIndex(old.initial, joined, registry.removed)
-            is_kept = old.positions != _UNREGISTERED
-            np.copyto(members.uplink_kbps[: len(is_kept)], old.uplink_kbps, where=is_kept)
+            is_kept = old.build_mask(members.indices)
+            members.uplink_kbps[members.build_mask(old.indices)] = old.uplink_kbps[is_kept]
         else:
             members = copy.copy(old)
-        members.uplink_kbps = merge_rates(members.uplink_kbps, uplinks[: len(members.positions)])
+        corrections = uplinks[members.peers[members.peers < len(uplinks)]]  # by ordinal
+        members.uplink_kbps = merge_rates(members.uplink_kbps, corrections)
         registry.members = members
         return intern_registry(registry)
 

@@ -5,8 +5,6 @@ from collections.abc import Callable
 from functools import reduce
 from random import Random
 
-import numpy as np
-
 from tallynet.protocol.chain.fetched_decisions import FetchedDecisions
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import MAX_PAGE_BYTES, LabelStore
@@ -218,6 +216,7 @@ class CatchUp:
 
         The ping and its answer carry heights, so whichever side is behind finds out.
         """
-        peers = np.flatnonzero(self._history.epoch.layout.placement.is_dialable)
+        members = self._history.epoch.registry.members
+        peers = members.peers[members.dialable_mask]
         if (peer := peers.item(self._random.randrange(len(peers)))) != self._index:
             self._detector.send_ping(peer)

@@ -337,7 +337,7 @@ class Repair:
         """Record a failed search. Return whether every server that can return has answered it."""
         if silent_sources is None:
             return False
-        servers = PeerSet.from_mask(self._history.epoch.layout.placement.is_dialable)
+        servers = self._history.epoch.layout.placement.servers
         if is_lost := is_absence_proven(silent_sources, servers):
             self._get_losses(job).setdefault(job.height, set())
         else:

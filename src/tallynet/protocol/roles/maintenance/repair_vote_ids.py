@@ -65,7 +65,7 @@ class VoteIdRepair(Backfill):
     def _get_required_sources(self) -> PeerSet:
         """A server that is absent keeps what it has, and is asked when it returns."""
         layout = self._history.epoch.layout
-        return PeerSet.from_mask(layout.placement.is_dialable) & (layout.reachable | layout.leaving)
+        return layout.placement.servers & (layout.reachable | layout.leaving)
 
     def _list_unsynced_rounds(self) -> list[int]:
         """Omit a round that has just expired: its closed sets stay until its row is fsynced."""

@@ -77,7 +77,7 @@ class BlockedLeaders:
 
     @cached_property
     def _servers(self) -> PeerSet:
-        return PeerSet.from_mask(self._epoch.layout.placement.is_dialable)
+        return self._epoch.layout.placement.servers
 
     def _is_sufficient(self, peers: PeerSet) -> bool:
         return len(peers) >= self._quorum and bool(peers & self._servers)

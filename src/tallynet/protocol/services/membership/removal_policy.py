@@ -148,7 +148,7 @@ class RemovalPolicy:
 
     @cached_property
     def _servers(self) -> PeerSet:
-        return self._registry.indices & PeerSet.from_mask(self._registry.members.is_dialable)
+        return self._registry.servers
 
     @cached_property
     def _keepers(self) -> PeerSet:

@@ -333,7 +333,7 @@ class Relay:
         return PeerSet.from_indices(peers) & self._acceptors
 
     def _are_dialable(self, peers: PeerSet) -> bool:
-        return all(self._layout.placement.is_dialable[peer] for peer in peers)
+        return all(peer in self._layout.placement.servers for peer in peers)
 
     def _postpone_requests(self, peer: int) -> None:
         """Requests to `peer` and its replies queue behind the chunks of the other nodes."""

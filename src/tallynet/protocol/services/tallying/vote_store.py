@@ -300,7 +300,7 @@ class VoteStore:
         leaders = cell.iterate_leaders(self.epoch.height)
         if self.custody.is_final:
             current = self._history.epoch
-            servers = PeerSet.from_mask(current.layout.placement.is_dialable)
+            servers = current.layout.placement.servers
             sources = servers | (cell.rule.members & current.registry.indices)
             leaders = filter(sources.__contains__, leaders)
         return itertools.chain(leaders, self.iterate_repairers(cell))
