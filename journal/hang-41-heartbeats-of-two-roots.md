@@ -24,3 +24,7 @@ connected proposer, in 6 of 120 such networks. That report is the faster sign of
 **Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
 
 **Tests.** The tests of idle peers in `tests/simulation/test_split_cells.py`; one test of what is left is expected to fail.
+
+Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
+`test_leader_redirects_no_fragment_while_the_first_holders_return` still fails if only their random draw is kept, so it depends on the random
+sequence. The cause of that redirection was not traced.

@@ -285,7 +285,7 @@ class Heartbeats:
         return [peer for peer in dict.fromkeys(backups) if peer != served.server]
 
     def _select_next_candidates(self, served: _ServedNode) -> list[int]:
-        """Return the unsuspected candidates after the server, and ping one that is skipped."""
+        """Return the unsuspected candidates after the server. A phone pings a skipped one."""
         backups: list[int] = []
         skipped = []
         for peer in itertools.dropwhile(
@@ -297,7 +297,7 @@ class Heartbeats:
                 backups.append(peer)
                 if len(backups) == MAX_BACKUP_PROPOSER_COUNT:
                     break
-        if skipped:
+        if skipped and not self._identity.certificate.is_dialable:  # a root can ask a server
             self._detector.send_ping(self._random.choice(skipped))
         return backups
 
