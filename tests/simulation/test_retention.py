@@ -176,6 +176,20 @@ def test_reading_many_tallies_keeps_few_in_memory():
     assert len(loaded_heights) <= MAX_FINISHED_HEIGHT_COUNT + 2  # the newest read, and the attempt
 
 
+def test_finished_read_is_not_unloaded_before_its_client_polls():
+    simulation = start_network(5)
+    for _ in range(8):
+        run_round(simulation, range(5))
+    process = simulation.nodes[0].process
+    assert process.call_peer(process.peer.requests.read_tally, 8, 0, PROBE_COUNT) is None
+    process.request_flush()
+    simulation.scheduler.advance_time(3)
+    for round_number in range(1, 8):  # a read whose base labels are missing loads only the store
+        process.peer._height_states.get_store(process.peer.requests.get_record(round_number).height)
+
+    assert process.call_peer(process.peer.requests.read_tally, 8, 0, PROBE_COUNT) is not None
+
+
 @pytest.mark.parametrize(("page_bytes", "request_count"), [(64_000, 4), (1, 39)])
 def test_missed_labels_arrive_in_pages(monkeypatch, page_bytes, request_count):
     monkeypatch.setattr("tallynet.protocol.chain.labels.MAX_PAGE_BYTES", page_bytes)

@@ -61,6 +61,7 @@ class _Job:
     retries: Retries
     job_id: int
     output: Output | None = None
+    is_returned: bool = False  # whether `read_rows` has returned `output` to a client
     demand_start: float = math.inf
     demand_expiry: float = -math.inf
     unreachable: PeerSet = NO_PEERS
@@ -114,7 +115,11 @@ class TaskRunner:
 
     @property
     def is_finished(self) -> bool:
-        return all(job.output is not None for job in self._jobs.values())
+        """Whether each task has its output, and each read has been returned to its client."""
+        return all(
+            job.is_returned if job.task is None else job.output is not None
+            for job in self._jobs.values()
+        )
 
     @property
     def has_lost_read(self) -> bool:
@@ -161,6 +166,7 @@ class TaskRunner:
             self._outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
             job.output = None
         tally = None if job.output is None else job.output.tally
+        job.is_returned = tally is not None
         return None if tally is None else tally.select_rows(start, stop)
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
