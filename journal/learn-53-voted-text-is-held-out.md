@@ -10,13 +10,16 @@ The held-out end moved back over voted messages. The fix of learn-14 trains the 
 
 ## Fix
 
-The checkpoint (format 3) has a 16-bit checksum of each voted message. The longest prefix of the text that is a subsequence of them is never
+The checkpoint (format 3) has a 16-bit checksum of each voted message. The text up to its last message that `difflib` aligns with them is never
 held out. A length and one digest were rejected, since a deletion in the middle changes both.
-An earlier checkpoint has no checksums until its next vote. A message that was edited ends the prefix early.
+An earlier checkpoint has no checksums until its next vote.
+A tester broke the first version twice: it took the longest prefix that is a subsequence, which one edited message ends, and it saved the
+checksums only with the labels. The loop now saves a `ScheduledLearner` before it submits the vote. A match needs two consecutive messages, since single checksums
+collide in a text that is replaced.
 
 ## Cost
 
-Two bytes for each message. After such a deletion, models are not compared until 100 new tokens exist.
+Two bytes for each message, and a second checkpoint in each round. After such a deletion, models are not compared until 100 new tokens exist.
 
 ## Test
 

@@ -10,7 +10,8 @@ Python reports such a handler as None, which `_replace_handlers` passed back to 
 
 ## Fix
 
-That signal is left alone. The file is still replaced atomically.
+That signal is left alone. A tester then showed that a handler from after Python's start looks like `SIG_DFL`, and was lost, so only
+Python's own handlers are deferred. A native SIGINT handler that hides behind Python's default one is still replaced. The file is still replaced atomically.
 
 ## Test
 

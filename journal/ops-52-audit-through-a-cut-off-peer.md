@@ -10,7 +10,8 @@ The tally was read only through the first peer that had the round's record.
 
 ## Fix
 
-Up to three peers are asked in turn, those with a quorum first.
+Up to three peers are asked in turn. After a failure, those that report no quorum by then are skipped. The first version read the statuses once,
+and a tester broke it with three peers that had just been cut off.
 
 ## Cost
 

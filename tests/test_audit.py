@@ -134,10 +134,11 @@ def test_real_round_passes_every_check(run_audit):
 @pytest.mark.parametrize(("cause", "cut_off_count"), [("waiting_for_votes", 2), ("no_quorum", 4)])
 def test_tally_is_read_through_a_peer_that_is_not_cut_off(peer, cause, cut_off_count):
     def refuse_tally(*arguments, **options):
+        cut_off.status = replace(peer.status, cause=cause)  # it has noticed by now
         raise UnavailableError(503, "unavailable", "too few peers have answered")
 
     cut_off, results = copy.copy(peer), []
-    cut_off.get_tally, cut_off.status = refuse_tally, replace(peer.status, cause=cause)
+    cut_off.get_tally = refuse_tally
     audit_round([*[cut_off] * cut_off_count, peer], ROUND, report_result=results.append)
     assert results[-1].startswith("labels:")
     with pytest.raises(UnavailableError):

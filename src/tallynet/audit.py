@@ -1,9 +1,8 @@
 """Verify a final round from outside, through the HTTP API of one or more peers."""
 
-import contextlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice, pairwise
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,7 +36,7 @@ from tallynet.tally.labels import elect_labels
 from tallynet.tally.vector import Vector, check_class_range, compute_vector_digest
 
 QUERY_THREAD_COUNT = 16
-READER_COUNT = 3  # the peers that are asked for the tally in turn, each until the timeout
+TALLY_ATTEMPT_COUNT = 3  # each through another peer, and until the timeout
 VOTES_PER_BATCH = 256  # bounds the memory for vote files
 
 
@@ -52,6 +51,11 @@ class _Answer(NamedTuple):
     client: Client
     record: RoundRecord
     labels_digest: str
+
+
+class _Reader(NamedTuple):
+    client: Client
+    permission: str | None
 
 
 def audit_round(
@@ -69,7 +73,7 @@ def audit_round(
     round within `timeout` seconds is counted but not compared. If a label needs several votes,
     the tally is read through a peer for which `get_permission` has the operator's.
     """
-    statuses = _check_chain_heads(clients)
+    _check_chain_heads(clients)
     answers = _collect_answers(clients, round_number, timeout)
     client, record, _ = answers[0]
     _check_agreement(answers)
@@ -85,16 +89,17 @@ def audit_round(
     for acknowledgement in acknowledgements:
         result = _check_acknowledgement(acknowledgement, record, vote_directory, genesis.settings)
         report_result(f"acknowledgement: {result}")
-    cut_off = {item for item in statuses if statuses[item].cause in ("isolated", "no_quorum")}
-    readers: list[tuple[Client, str | None]] = [(item.client, None) for item in answers]
-    readers.sort(key=lambda reader: reader[0] in cut_off)
+    readers: Iterator[_Reader] = (_Reader(item.client, None) for item in answers)
     if genesis.settings.minimum_label_votes > 1:
-        permits = ((reader, get_permission(reader.get_status().peer)) for reader, _ in readers)
-        readers = list(islice(filter(lambda item: item[1], permits), READER_COUNT)) or readers
+        permits = (_Reader(item, get_permission(item.get_status().peer)) for item, _ in readers)
+        readers = (reader for reader in permits if reader.permission)
+    reader = next(readers, _Reader(client, None))
     try:
-        tally = _read_tally(readers[:READER_COUNT], round_number, timeout)
+        tally = _read_tally(reader, readers, round_number, timeout)
     except (ExpiredError, PermissionRequiredError) as error:
-        if vote_directory is not None or (readers[0][1] and not isinstance(error, ExpiredError)):
+        if vote_directory is not None or (
+            reader.permission and not isinstance(error, ExpiredError)
+        ):
             raise
         report_result(f"tally: not checked: {error}")
         return
@@ -108,21 +113,33 @@ def audit_round(
 
 
 def _read_tally(
-    readers: Sequence[tuple[Client, str | None]], round_number: int, timeout: float
+    reader: _Reader, untried: Iterator[_Reader], round_number: int, timeout: float
 ) -> Tally:
     """A peer that is cut off has the round's record, but may reach too few of its holders."""
-    for client, permission in readers[:-1]:
-        with contextlib.suppress(CatchingUpError, PeerUnreachableError, UnavailableError):
-            return client.get_tally(round_number, timeout=timeout, permission=permission)
-    client, permission = readers[-1]
-    return client.get_tally(round_number, timeout=timeout, permission=permission)
+    attempt = 1
+    while True:
+        try:
+            return reader.client.get_tally(
+                round_number, timeout=timeout, permission=reader.permission
+            )
+        except (CatchingUpError, PeerUnreachableError, UnavailableError):
+            successor = next((item for item in untried if _has_quorum(item.client)), None)
+            if successor is None or attempt == TALLY_ATTEMPT_COUNT:
+                raise
+            reader, attempt = successor, attempt + 1
 
 
-def _check_chain_heads(clients: Sequence[Client]) -> dict[Client, PeerStatus]:
+def _has_quorum(client: Client) -> bool:
+    try:
+        return client.get_status().cause not in ("isolated", "no_quorum")
+    except PeerUnreachableError:
+        return False
+
+
+def _check_chain_heads(clients: Sequence[Client]) -> None:
     """A peer that is not ready serves no round, but may have another result for one.
 
     Each decision has the hash of its predecessor, so one comparison covers a peer's whole chain.
-    Return the status of each peer that has answered.
     """
 
     def read_head(client: Client) -> tuple[Client, PeerStatus, bytes] | None:
@@ -150,7 +167,6 @@ def _check_chain_heads(clients: Sequence[Client]) -> dict[Client, PeerStatus]:
                 f"peer {status.peer} reports that peer {status.conflicting_peers[0]} has diverged "
                 "from its chain of decisions",
             )
-    return {client: status for client, status, _ in heads}
 
 
 def _collect_answers(clients: Sequence[Client], round_number: int, timeout: float) -> list[_Answer]:

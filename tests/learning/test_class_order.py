@@ -6,7 +6,12 @@ from sklearn.base import clone
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.ensemble import HistGradientBoostingClassifier, VotingClassifier
 from sklearn.linear_model import LogisticRegression
-from sklearn.model_selection import FixedThresholdClassifier, GridSearchCV
+from sklearn.metrics import make_scorer, recall_score
+from sklearn.model_selection import (
+    FixedThresholdClassifier,
+    GridSearchCV,
+    TunedThresholdClassifierCV,
+)
 from sklearn.multiclass import OneVsOneClassifier, OneVsRestClassifier
 from sklearn.naive_bayes import GaussianNB
 from sklearn.neighbors import KNeighborsClassifier
@@ -25,7 +30,7 @@ def check_predictions(estimator, targets, class_names):
     assert learner.predict_names(PROBES).tolist() == expected.astype(str).tolist()
 
 
-@pytest.mark.parametrize("class_names", [["spam", "ham"], [10, 9]], ids=str)
+@pytest.mark.parametrize("class_names", [["spam", "ham"], [10, 9], ["9", "10"]], ids=str)
 @pytest.mark.parametrize(
     "estimator",
     [
@@ -33,6 +38,7 @@ def check_predictions(estimator, targets, class_names):
         HistGradientBoostingClassifier(monotonic_cst=[1, 0], max_iter=10),
         VotingClassifier([("only", WEIGHTED)]),
         KNeighborsClassifier(2),
+        HistGradientBoostingClassifier(class_weight={0: 1, 1: 9}, max_iter=10),
     ],
     ids=lambda estimator: type(estimator).__name__,
 )
@@ -63,6 +69,36 @@ def test_indices_and_priors_follow_the_order_of_the_task(estimator):
     task = Task(PROBES, class_names=["spam", "ham"])
     learner = SklearnLearner(estimator, ROWS, ["spam", "ham"] * 150, task=task)
     assert set(learner.predict_names(PROBES)) == {"spam"}
+
+
+@pytest.mark.parametrize(
+    ("class_names", "scoring"),
+    [
+        ([1, 2], "recall"),
+        ([1, 2], ["recall"]),
+        (["a", "b"], make_scorer(recall_score, pos_label="a")),
+        (["a", "b"], make_scorer(recall_score, labels=["a"], average="macro", pos_label=None)),
+    ],
+)
+def test_scorer_applies_to_the_class_that_it_names(class_names, scoring):
+    targets = np.where(SCORES > 0.8, *class_names)
+    grid = {"class_weight": [{name: 9} for name in reversed(class_names)]}
+    refit = scoring[0] if isinstance(scoring, list) else True
+    search = GridSearchCV(LogisticRegression(), grid, scoring=scoring, refit=refit)
+    check_predictions(search, targets, class_names)
+
+
+def test_tuned_threshold_applies_to_the_default_positive_class():
+    estimator = TunedThresholdClassifierCV(LogisticRegression(), scoring="recall")
+    check_predictions(estimator, np.where(SCORES > 0.8, 1, 2), [1, 2])
+
+
+def test_frozen_candidate_of_a_search_is_refused():
+    targets = np.where(SCORES > 0, 1, 2)
+    frozen = pytest.importorskip("sklearn.frozen").FrozenEstimator(GaussianNB().fit(ROWS, targets))
+    search = GridSearchCV(CalibratedClassifierCV(), {"estimator": [frozen]})
+    with pytest.raises(ValueError, match="has a frozen classifier"):
+        check_predictions(search, targets, [1, 2])
 
 
 @pytest.mark.parametrize("is_nested", [False, True])

@@ -4,6 +4,7 @@ import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -50,6 +51,25 @@ def test_round_is_distilled_once_after_a_failed_rollback(path, monkeypatch):
             loop.run_until(2)
     loop.run_until(3)
     assert learner.distilled_rounds == [1, 2, 3]
+
+
+def test_state_of_a_scheduled_learner_is_saved_before_its_vote_is_submitted(path):
+    class VoteRecorder:
+        voted_round = 0
+        learn_rounds = set_state = Mock()
+
+        def create_vote(self, previous):
+            self.voted_round = 1
+            return np.zeros(TASK.probe_count, np.int32)
+
+        def get_state(self):
+            return {"voted_round": np.array(self.voted_round)}
+
+    peer = InMemoryPeer()
+    peer.errors["submit_vote"] = [KeyboardInterrupt()]
+    with pytest.raises(KeyboardInterrupt):
+        TrainingLoop(VoteRecorder(), TASK, peer, path).run_round()
+    assert np.load(path)["state.voted_round"] == 1
 
 
 @pytest.mark.parametrize("round_count", [201, 450])

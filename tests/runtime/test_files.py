@@ -133,9 +133,11 @@ with pool, lock_exclusively(path, "locked"):
     assert subprocess.run([sys.executable, "-c", program, tmp_path]).returncode == 0
 
 
-def test_file_is_replaced_under_the_signal_handler_of_a_native_host(tmp_path, monkeypatch):
+# Python reports these for a native handler from before its start, and for a later one.
+@pytest.mark.parametrize("handler", [None, signal.SIG_DFL])
+def test_file_is_replaced_under_the_signal_handler_of_a_native_host(tmp_path, monkeypatch, handler):
     replaced_signals = []
-    monkeypatch.setattr(signal, "getsignal", lambda number: None)  # a handler from before Python
+    monkeypatch.setattr(signal, "getsignal", lambda number: handler)
     monkeypatch.setattr(signal, "signal", lambda number, handler: replaced_signals.append(number))
     replace_file(tmp_path / "model", b"new")
     assert ((tmp_path / "model").read_bytes(), replaced_signals) == (b"new", [])

@@ -50,7 +50,10 @@ class ScheduledLearner(Stateful, Protocol):
     """A learner that derives each round's probes from its task and the previous round's labels."""
 
     def create_vote(self, previous: RoundLabels | None) -> Array:
-        """Return the vote for the round after `previous`, or for round 1."""
+        """Return the vote for the round after `previous`, or for round 1.
+
+        The state is saved before the vote is submitted.
+        """
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
         """Learn from the consecutive `rounds` that follow `previous`.

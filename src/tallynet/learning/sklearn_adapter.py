@@ -13,7 +13,7 @@ from tallynet.learning.evidence import DEFAULT_EVIDENCE_RADIUS
 from tallynet.learning.feature_learner import FeatureLearner
 from tallynet.learning.learner import Array
 from tallynet.learning.sklearn_parameters import (
-    check_frozen_classifiers,
+    ClassNumbering,
     encode_class_parameters,
     sort_classes,
 )
@@ -42,9 +42,8 @@ class SklearnLearner(FeatureLearner):
         self._task = task
         self._class_order: Array | None = None
         if task and task.class_names:  # an unknown class is refused before any fit needs it
-            self._class_order = sort_classes(task)
-            check_frozen_classifiers(estimator, task)
-            encode_class_parameters(estimator, task, self._class_order.tolist())
+            self._class_order = np.array(order := sort_classes(task, targets))
+            encode_class_parameters(estimator, ClassNumbering(task, order, order))
         self._needs_frames = False
         dtypes = getattr(features, "dtypes", ())
         self._column_dtypes = dict(zip(get_column_names(features), dtypes, strict=False))
@@ -55,7 +54,8 @@ class SklearnLearner(FeatureLearner):
         if self._task and self._class_order is not None:
             targets = np.argsort(self._class_order)[targets]
             present = self._class_order[np.unique(targets)].tolist()
-            template = encode_class_parameters(template, self._task, present)
+            numbering = ClassNumbering(self._task, self._class_order.tolist(), present)
+            template = encode_class_parameters(template, numbering)
         try:
             self.estimator = clone(template).fit(self._create_input(features), targets)
         except (AttributeError, LookupError, TypeError, ValueError):

@@ -313,7 +313,10 @@ class TrainingLoop:
                     )
                 check_class_range(vector, self._task.class_count)
             vector = np.concatenate([vector, self._create_bridge_vote(round_number, vector)])
-            self._vote = _Vote(round_number, vector, time.monotonic() - start_time)
+            vote = _Vote(round_number, vector, time.monotonic() - start_time)
+            if self._steps is self._learner:  # a `ScheduledLearner` may record what it has voted
+                self._save_learner(self._header)
+            self._vote = vote
         return self._vote
 
     def _create_bridge_vote(self, round_number: int, task_vote: Array) -> Array:

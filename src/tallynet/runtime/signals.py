@@ -16,14 +16,19 @@ def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
     Further signals have no effect while that code runs. Without a handler, process 1 of a container
     would also ignore SIGTERM.
     """
-    return _replace_handlers(_raise_interrupt)
+    return _replace_handlers(
+        _raise_interrupt, lambda handler: handler not in (signal.SIG_IGN, None)
+    )
 
 
 @contextlib.contextmanager
 def defer_interruption() -> Iterator[None]:
-    """Deliver a signal that arrives during the block only after the block."""
+    """Deliver a signal that arrives during the block only after the block.
+
+    Only Python's handlers are deferred: a native one can look like `SIG_DFL`, and would be lost.
+    """
     received: list[int] = []
-    with _replace_handlers(lambda signal_number, frame: received.append(signal_number)):
+    with _replace_handlers(lambda signal_number, frame: received.append(signal_number), callable):
         yield
     if received:
         signal.raise_signal(received[0])
@@ -38,7 +43,9 @@ def _raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
 
 
 @contextlib.contextmanager
-def _replace_handlers(handler: Callable[[int, FrameType | None], object]) -> Iterator[None]:
+def _replace_handlers(
+    handler: Callable[[int, FrameType | None], object], is_replaceable: Callable[[object], bool]
+) -> Iterator[None]:
     """Ignored signals, as under `nohup`, stay ignored. Only the main thread receives signals.
 
     The handler of a native host application is None, and stays, since Python cannot restore it.
@@ -46,6 +53,6 @@ def _replace_handlers(handler: Callable[[int, FrameType | None], object]) -> Ite
     with contextlib.ExitStack() as stack:
         if threading.current_thread() is threading.main_thread():
             for number in _SIGNALS:
-                if signal.getsignal(number) not in (signal.SIG_IGN, None):
+                if is_replaceable(signal.getsignal(number)):
                     stack.callback(signal.signal, number, signal.signal(number, handler))
         yield

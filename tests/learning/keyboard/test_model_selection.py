@@ -76,15 +76,18 @@ def test_model_is_not_judged_on_text_that_it_has_learned(tmp_path, old_count, ne
     assert metrics.perplexity > 0.95 * baseline.perplexity
 
 
+@pytest.mark.parametrize("edited_lines", [[], ["an edited message\n"]])
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_deletion_does_not_hold_out_messages_that_were_voted(tmp_path, task, is_restarted):
+def test_deletion_does_not_hold_out_messages_that_were_voted(
+    tmp_path, task, is_restarted, edited_lines
+):
     lines = generate_independent_words(1, 300).splitlines(True)
     keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
     keyboard.create_vote(None)
     state = keyboard.get_state()
     new_lines = generate_independent_words(2, 10).splitlines(True)
     for added_lines, expected_count in (([], 0), (new_lines, 100)):
-        path.write_text("".join(lines[:20] + lines[30:250] + added_lines))
+        path.write_text("".join(lines[:20] + edited_lines + lines[30:250] + added_lines))
         if is_restarted:
             (keyboard := Keyboard(task, path)).set_state(state)
         suggest_words(keyboard, "")  # reads the text again

@@ -83,6 +83,12 @@ class PrivateText:
         training, self.held_out = split_held_out(self.whole.tokens)
         self.training = Text(text.words, training)
 
+    def compute_training_checksums(self) -> Array:
+        """Omit a message that the split cuts: its first part may equal a later message."""
+        checksums = compute_message_checksums(self.training)
+        is_cut = (self.whole.tokens[len(self.training.tokens) :][:1] != START_CLASS).any()
+        return checksums[:-1] if is_cut else checksums
+
     def exclude_voted_text(self, voted_checksums: Array) -> "PrivateText":
         """Return a text that holds out no voted message, as it would after a deletion."""
         voted_count = count_voted_tokens(self.whole, voted_checksums)
@@ -135,7 +141,7 @@ class Keyboard:
         elected_words = set(self._log.spellings.tolist())
         probes = select_probes(self.task, previous)
         if self._watcher.is_readable:
-            self._voted_checksums = compute_message_checksums(self._text.training)
+            self._voted_checksums = self._text.compute_training_checksums()
         return self._text.voter.create_vote(round_number, probes, elected_words)
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:

@@ -1,5 +1,6 @@
 """Recognizes the part of an edited text that the phone has voted, which its labels may contain."""
 
+import difflib
 import zlib
 
 import numpy as np
@@ -19,10 +20,14 @@ def compute_message_checksums(text: Text) -> Array:
 
 
 def count_voted_tokens(text: Text, voted_checksums: Array) -> int:
-    """Return the length of the longest prefix that deletions can have left of the voted text."""
+    """Return the end of the last message that edits and deletions have left of the voted text."""
     if not len(voted_checksums):
         return 0
-    remaining = iter(voted_checksums.tolist())
-    starts = np.flatnonzero(text.tokens == START_CLASS).tolist()
-    messages = zip(starts, compute_message_checksums(text).tolist(), strict=True)
-    return next((start for start, item in messages if item not in remaining), len(text.tokens))
+    checksums = compute_message_checksums(text).tolist()
+    blocks = difflib.SequenceMatcher(
+        None, checksums, voted_checksums.tolist()
+    ).get_matching_blocks()
+    # One checksum alone can match by chance.
+    message_count = max((block.a + block.size for block in blocks if block.size > 1), default=0)
+    starts = np.append(np.flatnonzero(text.tokens == START_CLASS), len(text.tokens))
+    return int(starts[message_count])

@@ -1,0 +1,19 @@
+# learn-59: a scorer optimized the opposite class
+
+## Found
+
+A tester of the fix of learn-50, a model. With the classes 1 and 2, `scoring="recall"` meant class 2. Number strings sorted as numbers, the weights of
+`HistGradientBoostingClassifier` are ranks, and a frozen candidate of a search was not refused.
+
+## Cause
+
+The estimator is fitted to numbers, and these places name classes too.
+
+## Fix
+
+A scorer's `pos_label`, its default of 1 and its `labels` are translated. The type of `targets` decides the order. A scoring function of the user's own
+still sees numbers. Fitting the names was rejected again: a search with `scoring="f1"` and string names would silently score NaN in programs that work today.
+
+## Test
+
+`tests/learning/test_class_order.py`: `test_scorer_applies_to_the_class_that_it_names` and the two after it.
