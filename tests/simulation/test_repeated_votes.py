@@ -227,3 +227,24 @@ def test_refused_vector_stays_refused_while_the_acknowledged_one_is_unreachable(
     )
 
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_state"),
+    [(FIRST, VoteState.ACKNOWLEDGED), (SECOND, VoteState.ALREADY_VOTED)],
+)
+def test_answer_for_a_final_round_survives_an_immediate_crash(values, expected_state):
+    voter = PEERS[-1]  # it is no holder, so it stores no closed set
+    simulation = start_network([build_member(i, accepts_inbound=i != voter) for i in PEERS])
+    simulation.clients[voter].set_vector(1, FIRST)
+    run_round(simulation, PEERS)
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    simulation.scheduler.advance_time(30)
+    simulation.nodes[voter].disk_stall_end_time = simulation.scheduler.now + 3
+    assert wait_for_answer(simulation, voter, values) is expected_state
+
+    simulation.nodes[voter].stop_process(is_batch_kept=False)
+    start_peers(simulation, [voter])
+    simulation.cut_off_peers([voter])
+    assert wait_for_answer(simulation, voter, values) is expected_state

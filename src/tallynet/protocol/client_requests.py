@@ -25,6 +25,7 @@ from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Identity
+from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import (
     Cause,
@@ -57,6 +58,7 @@ class ClientRequests:
     _identity: Identity
     _clock: PeerClock
     _disk: Disk
+    _outbox: Outbox
     _history: History
     _detector: FailureDetector
     _conflicts: ChainConflicts
@@ -127,7 +129,9 @@ class ClientRequests:
         if 1 <= round_number <= self._history.last_final_round:
             decision, final = self._history.get_final(round_number)
             index, height_states = self._identity.index, self._height_states
-            return check_final_vote(index, vote, decision, final, self._disk, height_states)
+            return check_final_vote(
+                index, vote, decision, final, self._disk, self._outbox, height_states
+            )
         return VoteResult(VoteState.ROUND_NOT_OPEN)
 
     def get_record(self, round_number: int) -> RoundRecord | None:

@@ -175,6 +175,7 @@ class Peer:
             self._identity,
             self._clock,
             self._disk,
+            self._outbox,
             self._history,
             self._detector,
             self._conflicts,

@@ -2,6 +2,7 @@
 
 from tallynet.protocol.chain.saved_vote import find_admitted_attempt
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
@@ -10,12 +11,21 @@ from tallynet.protocol.services.tallying.height_states import HeightStates
 
 
 def check_final_vote(
-    voter: int, vote: Vote, decision: Decision, final: Final, disk: Disk, states: HeightStates
+    voter: int,
+    vote: Vote,
+    decision: Decision,
+    final: Final,
+    disk: Disk,
+    outbox: Outbox,
+    states: HeightStates,
 ) -> VoteResult:
     """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
     vote_id = get_vote_id(vote.digest)
     aborted_heights = range(decision.height - decision.attempt + 1, decision.height)
     earlier_attempt = find_admitted_attempt(disk, aborted_heights, vote_id)
+    if not all(disk.is_synced(Table.ADMISSION, height) for height in aborted_heights):
+        disk.call_after_sync(outbox.notify_progress)
+        return VoteResult(VoteState.PENDING)
     # An acknowledgement stays true after an abort: the record lists its attempt as aborted.
     earlier = VoteResult(VoteState.ACKNOWLEDGED, earlier_attempt) if earlier_attempt else None
     if voter not in final.participants:
@@ -28,7 +38,9 @@ def check_final_vote(
                 return earlier or VoteResult(VoteState.UNKNOWN)
             return VoteResult(VoteState.PENDING, earlier_attempt)
         disk.write_row(key, counted_id := closed_set[voter])
-        disk.request_sync()
+    if not disk.is_synced(Table.ADMISSION, decision.height):  # a crash would undo the answer
+        disk.call_after_sync(outbox.notify_progress)
+        return VoteResult(VoteState.PENDING, earlier_attempt)
     if counted_id == vote_id:
         return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
     return earlier or VoteResult(VoteState.ALREADY_VOTED)
