@@ -18,7 +18,7 @@ that is the only one with a share reports that round too, so a paused server's o
 leader reports the open round until the votes are carried over; before it is known to be active, so do the holders that have such a vote.
 
 A holder that was only cut off keeps its role and its process, and reported null without the open round's votes. It now copies its
-cell's log and its fragments once it has a quorum again, or once its log has had a vote without its fragment for 12 s
+cell's log and its fragments 20 s after it last lacked a quorum (doing so at once disturbed the round after a heal), or once its log has had a vote without its fragment for 12 s
 (`missed_votes.py`). After a cut that is too short to notice, it reports null until the leader's log reaches it.
 
 Cost: one abort when a needed server returns, and none where the others have the margin, as in a network of servers alone. Partial

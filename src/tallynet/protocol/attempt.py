@@ -134,7 +134,8 @@ class Attempt:
         self._warm_up_time: float | None = self._clock.now + delay
         self._refusal_time: float | None = None  # of this peer's first refused `FreshnessRequest`
         self._is_decided = False
-        self._was_cut_off = False  # until the repair of what this holder has missed is queued
+        self._repair_time: float | None = None  # set while this holder may have missed votes
+        self._timing = environment.identity.timing
         self._is_voting_reported = False
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
@@ -271,7 +272,7 @@ class Attempt:
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        is_incomplete = is_holder and (self._was_cut_off or self._is_carrying())
+        is_incomplete = is_holder and (self._repair_time is not None or self._is_carrying())
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
     def describe_disk(self) -> str:
@@ -314,9 +315,7 @@ class Attempt:
                 self._reminder.request_leader()
         if not self.is_ready or self._needs_renewal():
             self._send_freshness_request()
-        if self._was_cut_off and not self._heartbeats.lacks_quorum:
-            self._repair.repair_open_attempt()
-        self._was_cut_off = self._heartbeats.lacks_quorum and self._index in self.cell.rule.members
+        self._check_missed_votes()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self._probe_successors()
@@ -372,6 +371,14 @@ class Attempt:
         if status is AcceptorStatus.WIPED:
             return self._index in layout.fleet_rule.servers
         return self._index in find_required_servers(layout)
+
+    def _check_missed_votes(self) -> None:
+        """Repair a holder that was cut off, once a round that waits for the heal has had time."""
+        if self._heartbeats.lacks_quorum and self._index in self.cell.rule.members:
+            self._repair_time = self._clock.now + self._timing.demand_lease_seconds
+        elif self._repair_time is not None and self._clock.check_deadline(self._repair_time):
+            self._repair_time = None
+            self._repair.repair_open_attempt()
 
     def _is_carrying(self) -> bool:
         """The leader knows. Until a `round_status` shows that there is one, the holders answer."""
