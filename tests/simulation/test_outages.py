@@ -2,7 +2,9 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -179,3 +181,52 @@ def test_removed_holders_of_an_aborted_attempt_leave_no_round_missing():
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
     assert 6 in run_round(simulation, list_running_peers(simulation)).counted
+
+
+def cut_links(simulation, sources, destinations):
+    simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (sources, destinations))))
+
+
+@pytest.mark.parametrize("is_voting", [False, True])
+@pytest.mark.parametrize("holders", [[0], [0, 1]])
+def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_voting):
+    simulation = start_servers_and_phones(3, 14)
+    phones, voters = range(3, 14), range(14, 17)
+    omitted = sorted(set(SERVERS) - set(holders))
+    end_outage = start_outage(simulation, omitted)
+    run_round(simulation, [*holders, *phones, *voters])
+    admit_votes(simulation, voters)
+    simulation.stop_peers(voters)
+    cut_links(simulation, omitted, holders)
+    end_outage()
+    submit_votes(simulation, omitted if is_voting else [])
+    simulation.scheduler.advance_time(1200)
+
+    assert set(voters) <= run_round(simulation, [*holders, *phones]).counted.keys()
+
+
+def test_servers_that_a_leader_misses_cause_no_abort_in_each_round():
+    members = [build_member(index, accepts_inbound=index < 4) for index in range(12)]
+    simulation = start_network(members, FIXED_RATES, straggler_timeout_seconds=2)
+    run_round(simulation, range(12))
+    cut_links(simulation, [1], [0, 2])
+    for _ in range(6):
+        simulation.scheduler.advance_time(15)
+        submit_votes(simulation, range(12))
+        simulation.wait_for_round(simulation.last_final_round + 1, TIMEOUT_SECONDS)
+    assert len(list_abort_reasons(simulation)) <= 2
+
+
+def test_omitted_servers_finish_a_round_that_the_only_holder_cannot_decide():
+    simulation = start_servers_and_phones(5, 12)
+    omitted, phones, voters = range(4), range(5, 14), range(14, 17)
+    end_outage = start_outage(simulation, omitted)
+    run_round(simulation, range(4, 17))
+    admit_votes(simulation, [4, *voters])
+    cut_links(simulation, omitted, [4])
+    end_outage()
+    simulation.stop_peers(voters)
+    simulation.scheduler.advance_time(70)
+
+    submit_votes(simulation, [*omitted, *phones])
+    simulation.wait_for_round(2, 180)

@@ -126,6 +126,7 @@ class Attempt:
         self.cell = cell
         self.store = store
         self.round_status: RoundStatus | None = None
+        self._vote_count = self._reachable_count = 0  # of the last status with the most votes
         self._runner = height_state.runner
         self._freshness = freshness
         self._forwarder = forwarder
@@ -337,10 +338,16 @@ class Attempt:
             self._ensure_connections()
 
     def _build_evidence(self) -> HandoverEvidence:
-        parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
+        is_server = self.epoch.is_server(self._index)
+        parents = [] if is_server else self._heartbeats.list_parents()
+        voters = NO_PEERS if is_server else PeerSet.from_indices([self._index])
         return self._build_share_evidence() | HandoverEvidence(
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
+            pending_voters=voters if self.voter.state == "pending" else NO_PEERS,
+            admitted_voters=voters if self.voter.state == "admitted" else NO_PEERS,
+            vote_count=0 if is_server else self._vote_count,
+            reachable_count=0 if is_server else self._reachable_count,
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:
@@ -465,6 +472,9 @@ class Attempt:
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
+            if (vote_count := view.status.progress.vote_count or 0) >= self._vote_count:
+                self._vote_count = vote_count
+                self._reachable_count = view.status.progress.reachable_count or 0
             self._handle_quorum_time(sender, view.status.progress.quorum_time)
             self.voter.add_active_leader(sender, view.status.progress.reachable_count)
         if view.absent is not None:

@@ -30,6 +30,11 @@ def lacks_margin(layout: Layout, server: int) -> bool:
     return server in required or (bool(required) and len(layout.repairers) == 1)
 
 
+def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
+    """Otherwise a layout of `peers` may be unable to carry the votes of `layout` over."""
+    return 2 * len(layout.repairers & peers) > len(layout.repairers)
+
+
 def _count_tolerated_losses(layout: Layout, server_count: int) -> int:
     loss_count = min(
         len(layout.fleet_rule.members) * TOLERATED_LOSS_PERCENT // 100,

@@ -4,16 +4,16 @@ Such a server has returned to a layout that needs it for its margin, or has a ne
 counts as wiped, moved servers do too.
 """
 
-from collections import Counter
-from functools import cached_property
-
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.margins import find_required_servers
-from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.placement.margins import find_required_servers, has_most_holders
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort
+
+# Of decisions. Partial links that last cost about one abort in this many rounds.
+MAX_LOOKBACK_COUNT = 64
 
 
 class ReturnedServers:
@@ -24,6 +24,7 @@ class ReturnedServers:
         self._history = history
         self._epoch = history.epoch
         self._start_time = self._clock.now
+        self._abort_counts: dict[PeerSet, int] = {}  # by value of `peers`
 
     @property
     def abort_reason(self) -> str:
@@ -37,16 +38,25 @@ class ReturnedServers:
         layout = self._epoch.layout
         returned = responders.members & find_required_servers(layout)
         returned |= responders.wiped & layout.fleet_rule.servers
+        if returned and not has_most_holders(layout, responders.members):
+            returned = NO_PEERS
         self.peers = returned if is_complete else self.peers | returned
 
     def _compute_delay(self) -> float:
-        """The delay doubles with each abort of this round for the same servers."""
-        count = self._reason_counts[self.abort_reason]
+        """The delay doubles with each earlier abort for the same servers that has not helped."""
+        if (count := self._abort_counts.get(self.peers)) is None:
+            count = self._abort_counts[self.peers] = self._count_futile_aborts()
         if self._epoch.attempt > 1 and self.peers <= self._epoch.layout.absent:
             count += 1  # the last abort may have excluded them for their partial links
         return self._timing.renewal_backoff_seconds * 2.0 ** (count - 1) if count else 0
 
-    @cached_property
-    def _reason_counts(self) -> Counter[str]:
-        outcomes = (self._history.get_decision(h).outcome for h in self._epoch.aborted_heights)
-        return Counter(outcome.reason for outcome in outcomes if isinstance(outcome, Abort))
+    def _count_futile_aborts(self) -> int:
+        """Count the aborts for these servers since a `Final` last listed them all as reachable."""
+        count, height = 0, self._epoch.height
+        for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
+            decision = self._history.get_decision(earlier)
+            if isinstance(decision.outcome, Abort):
+                count += decision.outcome.reason == self.abort_reason
+            elif self.peers <= decision.reachable:
+                break
+        return count
