@@ -5,6 +5,7 @@ import shutil
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from tallynet.client import Client
 from tallynet.dashboard.snapshot import SnapshotReader
@@ -99,6 +100,24 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
     final_rounds = reader.last_snapshot.final_rounds
     assert [item.record.round for item in final_rounds if item.labeled_share is None] == [15]
     assert [item.record.round for item in final_rounds if item.changed_share is None] == [16, 15, 1]
+
+
+def test_dashboard_reads_rounds_again_that_are_of_another_chain(prepare_network, monkeypatch):
+    _, peers = prepare_network(3)
+    start_peers(peers)
+    for round_number in (1, 2):
+        run_round(peers, round_number)
+    client = Client.from_peer_directory(peers[0].path)
+    reader, get_record = SnapshotReader(client), client.get_record
+
+    def read_hashes():
+        reader.update_snapshot()
+        return [item.record.decision_hash for item in reader.last_snapshot.final_rounds]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "get_record", lambda n: replace(get_record(n), decision_hash="old"))
+        wait_until(lambda: read_hashes() == ["old", "old"])
+    wait_until(lambda: read_hashes() == [get_record(n).decision_hash for n in (2, 1)])
 
 
 def test_status_names_the_cause_of_a_round_below_its_participation_target(prepare_network):

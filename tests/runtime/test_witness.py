@@ -70,6 +70,24 @@ async def test_state_without_its_witness_file_is_a_restore(peer_path):
     assert await run_process(new_path) is DiskOrigin.RESTORED
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("last_user_id", [0, 65534])
+@run_async
+async def test_records_survive_starts_as_root_and_as_the_owner(
+    peer_path, monkeypatch, last_user_id
+):
+    await run_process(peer_path)
+    os.chown(peer_path, 65534, -1)
+    monkeypatch.setattr(os, "geteuid", lambda: 65534)
+    await run_process(peer_path)
+    backup_path = shutil.copytree(peer_path, peer_path.with_name("backup"))
+    monkeypatch.setattr(os, "geteuid", lambda: last_user_id)
+    assert await run_process(peer_path, commit_count=2) is DiskOrigin.CURRENT
+    shutil.copytree(backup_path, peer_path, dirs_exist_ok=True)
+    monkeypatch.setattr(os, "geteuid", lambda: 65534)
+    assert await run_process(peer_path) is DiskOrigin.RESTORED
+
+
 @run_async
 async def test_chmod_makes_no_copy(peer_path):
     await run_process(peer_path, commit_count=3)

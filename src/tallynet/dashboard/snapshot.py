@@ -46,7 +46,7 @@ class SnapshotReader:
         self._client = client
         self._lock = threading.Lock()
         self._attendance: Attendance | None = None
-        self._final_rounds: dict[int, FinalRound] = {}  # a final round never changes
+        self._final_rounds: dict[int, FinalRound] = {}  # of one chain of decisions
         self._threads: dict[str, threading.Thread] = {}  # by the name of their function
 
     def update_snapshot(self) -> None:
@@ -96,6 +96,10 @@ class SnapshotReader:
         known = self._final_rounds = {
             number: item for number, item in self._final_rounds.items() if number in round_numbers
         }
+        if known:  # a recovery can decide rounds again; the newest hash covers the earlier ones
+            newest = known[max(known)].record
+            if self._client.get_record(newest.round).decision_hash != newest.decision_hash:
+                known = self._final_rounds = {}
         for number in round_numbers:
             if number not in known and (record := self._client.get_record(number)).state == "final":
                 known[number] = FinalRound(

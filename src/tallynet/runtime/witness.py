@@ -49,9 +49,14 @@ class _Stamp(NamedTuple):
 
 
 def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
-    """A copy of the directory under another path has another record."""
+    """A copy of the directory under another path, or of another user, has another record."""
     name = hashlib.sha256(repr((tuple(owner), os.fsencode(peer_path.resolve()))).encode())
-    return directory / f"tallynet-{name.hexdigest()[:32]}"
+    return directory / f"tallynet-{name.hexdigest()[:32]}-{_get_user_id(peer_path)}"
+
+
+def _get_user_id(peer_path: Path) -> int:
+    """Root uses the records of the user who normally runs the peer, and so owns its directory."""
+    return os.geteuid() or (peer_path.stat().st_uid if peer_path.exists() else 0)
 
 
 def create_boot_record(peer_path: Path, owner: Owner) -> None:
@@ -173,12 +178,18 @@ def _open_witness_file(peer_path: Path) -> int | None:
 
 def _open_record(directory: Path, peer_path: Path, owner: Owner) -> int | None:
     """Return None if the peer cannot write to `directory`, or another user has taken the name."""
-    flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
+    path, user_id = get_record_path(directory, peer_path, owner), _get_user_id(peer_path)
     try:
-        descriptor = os.open(get_record_path(directory, peer_path, owner), flags, PRIVATE_FILE_MODE)
+        # In a sticky directory, even root may not open another user's file with `O_CREAT`.
+        with (
+            contextlib.suppress(FileExistsError),
+            open(os.open(path, os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE)) as file,
+        ):
+            os.fchown(file.fileno(), user_id, -1)
+        descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW)
     except OSError:
         return None
-    if os.fstat(descriptor).st_uid == os.geteuid():
+    if (status := os.fstat(descriptor)).st_uid == user_id and status.st_nlink == 1:
         return descriptor
     os.close(descriptor)
     return None
