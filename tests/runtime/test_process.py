@@ -127,6 +127,21 @@ def test_rows_damaged_on_every_peer_are_fetched_again(prepare_network):
             assert reply.body == expected_labels
 
 
+SIGNAL_IN_FINALIZER = """
+import signal, uvloop, weakref
+def run_after_signal(coroutine, run=uvloop.run):
+    weakref.finalize(set(), signal.raise_signal, signal.SIGTERM)
+    return run(coroutine)
+uvloop.run = run_after_signal
+"""
+
+
+def test_signal_whose_exception_is_discarded_at_the_start_stops_the_peer(prepare_network):
+    _, (peer,) = prepare_network(1)
+    peer.start(SIGNAL_IN_FINALIZER)
+    assert peer.wait_for_exit() == 0
+
+
 def test_running_peer_notices_that_its_directories_are_gone(prepare_network):
     _, peers = prepare_network(3)
     start_peers(peers)

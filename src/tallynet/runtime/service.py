@@ -20,6 +20,7 @@ from tallynet.runtime.descriptors import raise_descriptor_limit
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.driver import WRITE_RETRY_SECONDS, Driver
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
+from tallynet.runtime.signals import was_interrupted
 from tallynet.runtime.state_directory import open_storage
 from tallynet.runtime.storage import Storage
 
@@ -49,6 +50,8 @@ async def _serve_until_signal(directory: PeerDirectory) -> None:
     hangup = [] if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN else [signal.SIGHUP]
     for signal_number in (signal.SIGTERM, signal.SIGINT, *hangup):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    if was_interrupted():
+        task.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await task
 

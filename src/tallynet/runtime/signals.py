@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from types import FrameType
 
 _SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_received_signals: list[int] = []  # since the last call of `interrupt_on_termination`
 
 
 def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
@@ -16,9 +17,15 @@ def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
     Further signals have no effect while that code runs. Without a handler, process 1 of a container
     would also ignore SIGTERM.
     """
+    _received_signals.clear()
     return _replace_handlers(
         _raise_interrupt, lambda handler: handler not in (signal.SIG_IGN, None)
     )
+
+
+def was_interrupted() -> bool:
+    """Python discards a KeyboardInterrupt that is raised in a finalizer or a weakref's callback."""
+    return bool(_received_signals)
 
 
 @contextlib.contextmanager
@@ -35,6 +42,7 @@ def defer_interruption() -> Iterator[None]:
 
 
 def _raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
+    _received_signals.append(signal_number)
     error = sys.exception()
     while error is not None and not isinstance(error, KeyboardInterrupt):
         error = error.__context__

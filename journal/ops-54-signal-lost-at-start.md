@@ -1,0 +1,17 @@
+# ops-54: `peer run` could ignore a SIGTERM during its start
+
+## Found
+
+A tester of the progress fixes, a model: 3 of 884 signals within 0.6 s of the start.
+
+## Cause
+
+The handler raises KeyboardInterrupt, which Python discards inside a weakref's callback, as in an import.
+
+## Fix
+
+The handler also records the signal, and the peer reads that record once its event loop has its own handlers.
+
+## Test
+
+`tests/runtime/test_process.py`: `test_signal_whose_exception_is_discarded_at_the_start_stops_the_peer`.
