@@ -210,6 +210,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     monitoring.AttendanceRequest: Sender.is_registered,
     membership.RemovalReply: Sender.is_server,
     monitoring.HeartbeatReply: Sender.is_server,
+    monitoring.ShareRequest: Sender.is_server,
+    monitoring.ShareReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.

@@ -208,6 +208,7 @@ class ClientRequests:
         attempt = self._get_attempt()
         rounds = (
             self._repair.find_missing_round(),
+            self._repair.confirmations.find_missing_round(),
             None if attempt is None else attempt.find_missing_round(),
             None if self._is_ready() else self._finality.last_final_round + 1,
         )

@@ -52,7 +52,12 @@ from tallynet.protocol.messages.history import (
 )
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
-from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
+from tallynet.protocol.messages.monitoring import (
+    Heartbeat,
+    HeartbeatReply,
+    ShareReply,
+    ShareRequest,
+)
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
@@ -158,6 +163,8 @@ class Peer:
             LabelsReply: self._labels.handle_reply,
             CellLogRequest: self._repair.handle_log_request,
             CellLogReply: self._repair.handle_log_reply,
+            ShareRequest: self._repair.handle_share_request,
+            ShareReply: self._repair.confirmations.handle_reply,
             FreshnessReply: self._handle_freshness_reply,
             JoinRequest: self._handle_join_request,
             RemovalReply: self._handle_removal_reply,

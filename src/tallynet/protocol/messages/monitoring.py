@@ -1,7 +1,7 @@
 """What peers tell each other for the operator's sake. No decision depends on it."""
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
 
 
@@ -33,3 +33,15 @@ class AttendanceReply(AttemptMessage, tag=93):
     is_voting: bool
     admitted: PeerSet
     unreachable: PeerSet
+
+
+class ShareRequest(Message, tag=94):
+    pass
+
+
+class ShareReply(Message, tag=95):
+    """The sender's fsynced disk has its share of all rounds up to this one, or that is lost."""
+
+    last_stored_round: Natural
+    is_wiped: bool  # such a server also sends it without a request
+    confirmed_rounds: dict[PeerIndex, Natural]  # `last_stored_round` of other servers

@@ -21,6 +21,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.dispersal import FragmentKey
 from tallynet.protocol.messages.history import LabelsRequest
+from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
 from tallynet.protocol.roles.maintenance.missed_votes import MissedVotes
@@ -28,6 +29,7 @@ from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, Re
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
 from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
 from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
+from tallynet.protocol.roles.maintenance.share_confirmations import ShareConfirmations
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -75,7 +77,8 @@ class Repair:
         self._label_repair = LabelRepair(environment, disk, history, labels)
         self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
         self._backfills = (self._label_repair, self._vote_id_repair)
-        self._queue = RepairQueue(environment, disk, history, freshness)
+        self.confirmations = ShareConfirmations(environment, detector, history)
+        self._queue = RepairQueue(environment, disk, history, freshness, self.confirmations)
         self._missed_votes = MissedVotes(environment, disk, history, height_states)
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
@@ -137,6 +140,7 @@ class Repair:
         previous, epoch = self._epoch, history.epoch
         self._epoch = epoch
         queue.handle_decisions(ended_store)
+        self.confirmations.handle_decisions()
         self._vote_id_repair.handle_decisions()
         first_height = history.get_last_height(history.first_retained_round)
         self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
@@ -173,6 +177,9 @@ class Repair:
             self._labels.fetch_labels(request.round_number)
         self._labels.handle_request(sender, request, is_lost)
 
+    def handle_share_request(self, sender: int, request: ShareRequest) -> None:
+        self._outbox.send_message(sender, self._build_share_reply())
+
     def handle_log_request(self, sender: int, request: CellLogRequest) -> None:
         self._repeat_lost_heights()  # only a new process asks, and its disk may be a backup
         status = self._get_log_status(request.subject_height)
@@ -192,6 +199,9 @@ class Repair:
         if self._missed_votes.check_votes():
             self._queue.add_open_height()
         self._queue.examine_heights()
+        self.confirmations.check_timeouts()
+        if self._is_wiped:
+            self.confirmations.announce_share(self._build_share_reply)
         if self._job is not None and not self._is_assigned(self._job):
             self._end_job()
         if not self._queue.rounds:
@@ -201,6 +211,14 @@ class Repair:
                 self._job = self._start_job(height)
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
+
+    @property
+    def _is_wiped(self) -> bool:
+        return self._freshness.get_acceptor_status(self._history.height) is AcceptorStatus.WIPED
+
+    def _build_share_reply(self) -> ShareReply:
+        missing_round = self.find_missing_round() or self._history.last_final_round + 1
+        return self.confirmations.build_reply(missing_round - 1, self._is_wiped)
 
     def _repeat_lost_heights(self) -> None:
         """Search again: a server may have gained data since it answered that it had none."""

@@ -14,6 +14,7 @@ from tallynet.protocol.placement.repairers import SMALL_RING_SIZE, RepairView
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
+from tallynet.protocol.roles.maintenance.share_confirmations import ShareConfirmations
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
@@ -28,7 +29,12 @@ Assignments = frozenset[Assignment]
 
 class RepairQueue:
     def __init__(
-        self, environment: Environment, disk: Disk, history: History, freshness: Freshness
+        self,
+        environment: Environment,
+        disk: Disk,
+        history: History,
+        freshness: Freshness,
+        confirmations: ShareConfirmations,
     ) -> None:
         self.rounds: dict[int, int] = {}  # by height, in the order of their repair
         # For the heights of `rounds` that are examined: the assignments that are not yet stored.
@@ -39,6 +45,7 @@ class RepairQueue:
         self._disk = disk
         self._history = history
         self._freshness = freshness
+        self._confirmations = confirmations
         self._budget = RepairBudget(environment)
         self._last_round = 0  # the last final one that has been considered
         self._last_height = BOOTSTRAP_HEIGHT
@@ -144,12 +151,13 @@ class RepairQueue:
                     MAXIMUM_FRAGMENT_COUNT,
                 )
             )
+        cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices)
+        stored = {cell: custody.get_stored_fragments(cell) for cell in cells}
+        self._confirmations.set_assignments(epoch, stored)
         return self._list_missed_assignments(epoch, view).union(
-            (cell_index, fragment_index)
-            for cell_index in cell_indices
-            for fragment_index, peer in custody.get_stored_fragments(
-                epoch.layout.cells[cell_index]
-            ).items()
+            (cell.index, fragment_index)
+            for cell, peers in stored.items()
+            for fragment_index, peer in peers.items()
             if peer == self._index
         )
 

@@ -1,0 +1,142 @@
+"""Whether the other servers have stored the shares that the chain assigns to them.
+
+A server that lacks its share reports that only while it runs. So the other servers of the same old
+cell report the round too, until it has confirmed its share. The servers pass confirmations on, so
+that one that restarts needs none from a server that has stopped since. Only the status depends on
+this.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.custody import get_repair_view
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.placement import count_required_fragments
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+
+
+class _Assignment(NamedTuple):
+    """The servers that must store the fragments of one cell of a final round."""
+
+    peers: PeerSet
+    repairers: PeerSet  # those of `peers` that have not received their fragments during the round
+    abort_count: int  # of the chain before that round's last attempt
+
+    @property
+    def tolerated_count(self) -> int:
+        """A twelfth of `peers` may lack their fragments, as at a vote's admission."""
+        return len(self.peers) - count_required_fragments(len(self.peers))
+
+
+class ShareConfirmations:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, history: History
+    ) -> None:
+        self._index = environment.identity.index
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._detector = detector
+        self._history = history
+        self._retries = detector.create_retries()
+        self._assignments: dict[int, list[_Assignment]] = {}  # by round
+        self._view = get_repair_view(history)
+        self._abort_count = _count_aborts(history.epoch)
+        self._first_height = history.height  # an earlier reply is about another share or disk
+        self._confirmed_rounds: dict[int, int] = {}  # by server: `ShareReply.last_stored_round`
+        self._responders = NO_PEERS
+        self._wiped = NO_PEERS  # according to their replies
+        self._awaited: dict[int, PeerSet] | None = None  # by round; None if it must be recomputed
+
+    def find_missing_round(self) -> int | None:
+        return min(self._get_awaited_peers(), default=None)
+
+    def set_assignments(self, epoch: Epoch, stored: Mapping[Cell, Mapping[int, int]]) -> None:
+        """`stored` has the peer for each fragment index, for cells of the final `epoch`."""
+        reachable = self._history.get_decision(epoch.height).reachable
+        assignments = self._assignments[epoch.round_number] = []
+        for cell, peers in stored.items():
+            if self._index in cell.rule.members or self._index in peers.values():
+                received = {item for item in enumerate(cell.holders) if item[1] in reachable}
+                repairers = PeerSet.from_indices(peer for _, peer in peers.items() - received)
+                all_peers = PeerSet.from_indices(peers.values())
+                assignments.append(_Assignment(all_peers, repairers, _count_aborts(epoch)))
+        self._awaited = None
+
+    def handle_decisions(self) -> None:
+        history, view = self._history, get_repair_view(self._history)
+        first_round, abort_count = history.first_retained_round, _count_aborts(history.epoch)
+        self._assignments = {n: items for n, items in self._assignments.items() if n >= first_round}
+        if abort_count != self._abort_count:
+            self._wiped = NO_PEERS
+        if (view, abort_count) != (self._view, self._abort_count):
+            self._view, self._abort_count, self._first_height = view, abort_count, history.height
+            self._confirmed_rounds, self._responders = {}, NO_PEERS
+        self._retries = self._detector.create_retries()
+        self._awaited = None
+
+    def build_reply(self, last_stored_round: int, is_wiped: bool) -> ShareReply:
+        height = self._history.height
+        return ShareReply(height, last_stored_round, is_wiped, dict(self._confirmed_rounds))
+
+    def handle_reply(self, sender: int, reply: ShareReply) -> None:
+        if self._first_height <= reply.height <= self._history.height:
+            for peer in self._view.available - self._responders:
+                if (number := reply.confirmed_rounds.get(peer)) is not None:
+                    self._confirmed_rounds[peer] = max(number, self._confirmed_rounds.get(peer, 0))
+            self._confirmed_rounds[sender] = reply.last_stored_round
+            self._responders |= PeerSet.from_indices([sender])
+            self._wiped |= PeerSet.from_indices([sender] if reply.is_wiped else [])
+            self._awaited = None
+            self._clock.schedule_tick()
+
+    def announce_share(self, build_reply: Callable[[], ShareReply]) -> None:
+        """Call it on every check while this peer counts as wiped: no decision shows that yet."""
+        assignments = (item for items in self._assignments.values() for item in items)
+        groups = dict.fromkeys(item.peers for item in assignments if not item.tolerated_count)
+        for peer in dict.fromkeys(peer for peers in groups for peer in peers):
+            if peer != self._index and self._retries.should_transmit((ShareReply, peer), peer):
+                self._outbox.send_message(peer, build_reply())
+
+    def check_timeouts(self) -> None:
+        recipients = NO_PEERS
+        for number, peers in self._get_awaited_peers().items():
+            recipients |= peers
+            for assignment in self._assignments[number]:
+                if not assignment.tolerated_count:
+                    recipients |= assignment.peers - self._responders
+        for peer in recipients:
+            self._clock.schedule_tick()
+            if peer != self._index and self._retries.should_transmit(peer, peer):
+                self._outbox.send_message(peer, ShareRequest(self._history.height))
+
+    def _get_awaited_peers(self) -> dict[int, PeerSet]:
+        if self._awaited is None:
+            self._awaited = {}
+            for number, assignments in self._assignments.items():
+                for assignment in assignments:
+                    if peers := self._find_unconfirmed_peers(number, assignment):
+                        self._awaited[number] = self._awaited.get(number, NO_PEERS) | peers
+        return self._awaited
+
+    def _find_unconfirmed_peers(self, round_number: int, assignment: _Assignment) -> PeerSet:
+        """Return the empty set unless they exceed `assignment.tolerated_count`."""
+        peers, tolerated_count = assignment.peers, assignment.tolerated_count
+        candidates = assignment.repairers | (peers & self._wiped)
+        if not tolerated_count and assignment.abort_count < self._abort_count:
+            candidates = peers  # a replaced disk causes an abort, which records no list of disks
+        unconfirmed = PeerSet.from_indices(
+            peer
+            for peer in candidates & self._view.available
+            if peer != self._index and self._confirmed_rounds.get(peer, 0) < round_number
+        )
+        return unconfirmed if len(unconfirmed) > tolerated_count else NO_PEERS
+
+
+def _count_aborts(epoch: Epoch) -> int:
+    """Every decision before `epoch` is the bootstrap, an abort or the end of a round."""
+    return epoch.height - BOOTSTRAP_HEIGHT - epoch.round_number

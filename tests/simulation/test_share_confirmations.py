@@ -1,0 +1,89 @@
+"""A server that fails before it has stored its share leaves `first_missing_round` set."""
+
+import pytest
+
+from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    count_sent_messages,
+    get_status,
+    run_round,
+    start_peers,
+)
+from tests.simulation.test_maintenance import start_servers_and_phones
+
+PEER_COUNT = 12
+
+
+def stop_after_assignment(simulation, servers, observer=0):
+    """Stop `servers` once `observer` has a new decision that lists them as reachable."""
+    height = get_status(simulation, observer).height
+
+    def is_assigned():
+        epoch = simulation.chain.epoch
+        is_listed = all(server in epoch.layout.repairers for server in servers)
+        return is_listed and height < epoch.height == get_status(simulation, observer).height
+
+    simulation.start_peers(servers)
+    simulation.wait_until(is_assigned, TIMEOUT_SECONDS, "the assignment of the shares")
+    assert all(get_status(simulation, server).first_missing_round for server in servers)
+    simulation.stop_peers(servers)
+
+
+def check_missing_until_return(simulation, servers):
+    for _ in range(120):
+        simulation.scheduler.advance_time(0.5)
+        assert get_status(simulation, 0).first_missing_round == 1
+    start_peers(simulation, servers)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    check_margins(simulation)
+
+
+def start_with_final_rounds(server_count, stopped_servers=()):
+    simulation = start_servers_and_phones(server_count, PEER_COUNT - server_count)
+    simulation.stop_peers(stopped_servers)
+    for _ in range(3):
+        run_round(simulation, [p for p in range(PEER_COUNT) if p not in stopped_servers])
+    return simulation
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_returned_servers_fail_during_their_repair(is_restarted):
+    simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
+    stop_after_assignment(simulation, [1, 2])
+    if is_restarted:
+        simulation.stop_peers([0])
+        simulation.start_peers([0])
+    check_missing_until_return(simulation, [1, 2])
+
+
+def test_joined_server_fails_during_its_repair():
+    simulation = start_with_final_rounds(1)
+    simulation.add_node(build_member(PEER_COUNT))
+    stop_after_assignment(simulation, [PEER_COUNT])
+    check_missing_until_return(simulation, [PEER_COUNT])
+
+
+def test_server_with_a_new_disk_fails_during_its_repair():
+    simulation = start_with_final_rounds(2)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.wipe_peer(1)
+    simulation.start_peers([1])
+    counts = count_sent_messages(simulation)
+    simulation.wait_until(lambda: counts[RestoreRequest] > 0, TIMEOUT_SECONDS, "the repair")
+    simulation.scheduler.advance_time(0.1)
+    assert get_status(simulation, 1).first_missing_round == 1
+    simulation.stop_peers([1])
+    check_missing_until_return(simulation, [1])
+
+
+def test_server_that_fails_after_its_repair_leaves_no_round_missing():
+    simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
+    start_peers(simulation, [1, 2])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.stop_peers([0, 2])
+    simulation.start_peers([0])
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 0).first_missing_round is None
