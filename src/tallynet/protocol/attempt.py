@@ -42,7 +42,12 @@ from tallynet.protocol.messages.history import (
     FreshnessRequest,
 )
 from tallynet.protocol.messages.membership import ChangeRequest
-from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
+from tallynet.protocol.messages.monitoring import (
+    AttendanceReply,
+    AttendanceRequest,
+    SettlementReply,
+    SettlementRequest,
+)
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
@@ -58,6 +63,7 @@ from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, F
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
+from tallynet.protocol.roles.holder.carry_confirmations import CarryConfirmations
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
@@ -217,6 +223,15 @@ class Attempt:
             PendingChanges(environment, history),
             ReturnedServers(environment, history),
         )
+        self._carry_confirmations = CarryConfirmations(
+            environment,
+            detector,
+            history,
+            cell,
+            self._aborted_logs,
+            self.holder,
+            self.cell_leader.find_settled_voters,
+        )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self._confirmations = ConfirmationExchange(
             environment, detector, disk, random, epoch, finality, heartbeats.list_parents
@@ -237,6 +252,8 @@ class Attempt:
             EvidenceRequest: evidence_reporter.handle_request,
             EvidenceReply: self._migration.handle_evidence,
             CarryReply: self.cell_leader.handle_carry_reply,
+            SettlementRequest: self._carry_confirmations.handle_request,
+            SettlementReply: self._carry_confirmations.handle_reply,
             CellRequest: self.holder.handle_request,
             CellReply: self.cell_leader.handle_log_reply,
             CellClosed: self.holder.handle_closed,
@@ -273,7 +290,9 @@ class Attempt:
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        is_incomplete = is_holder and (self._repair_time is not None or self._is_carrying())
+        is_carrying = self.cell_leader.is_leading and self.cell_leader.is_carrying
+        is_incomplete = is_holder and (self._repair_time is not None or is_carrying)
+        is_incomplete |= self._carry_confirmations.is_pending
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
     def describe_disk(self) -> str:
@@ -321,6 +340,7 @@ class Attempt:
         self.holder.check_timeouts()
         self._probe_successors()
         self._migration.check_timeouts()
+        self._carry_confirmations.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
         self._forwarder.check_timeouts(self._router, self.cell.index)
@@ -386,15 +406,6 @@ class Attempt:
         elif self._repair_time is not None and self._clock.check_deadline(self._repair_time):
             self._repair_time = None
             self._repair.repair_open_attempt()
-
-    def _is_carrying(self) -> bool:
-        """The leader knows. Until a `round_status` shows that there is one, the holders answer."""
-        if self.cell_leader.is_leading:
-            return self.cell_leader.is_carrying
-        return self.round_status is None and any(
-            voter in self.cell.voters and not self.holder.is_admitted(voter)
-            for voter in self._aborted_logs.read_voters()
-        )
 
     def _probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""

@@ -213,6 +213,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     monitoring.ShareRequest: Sender.is_server,
     monitoring.ShareReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
+    monitoring.SettlementRequest: Sender.is_server,
+    monitoring.SettlementReply: Sender.is_server,
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,

@@ -45,3 +45,14 @@ class ShareReply(Message, tag=95):
     last_stored_round: Natural
     is_wiped: bool  # such a server also sends it without a request
     confirmed_rounds: dict[PeerIndex, Natural]  # `last_stored_round` of other servers
+
+
+class SettlementRequest(AttemptMessage, tag=96):
+    pass
+
+
+class SettlementReply(AttemptMessage, tag=97):
+    """About the votes of the aborted attempts; see carry_confirmations.py."""
+
+    has_unsettled_votes: bool  # in the sender's logs
+    settled_voters: PeerSet  # empty unless the sender leads the recipient's cell

@@ -137,6 +137,12 @@ class CellLeader:
         voters = self._migrations.list_unsettled_voters(admissions)
         return bool(voters), any(map(self._migrations.may_hide_vote, voters))
 
+    def find_settled_voters(self) -> PeerSet:
+        """Return those that are known to have no vote left to carry over."""
+        admissions, is_closed = self._get_committed()
+        unsettled = [] if is_closed else self._migrations.list_unsettled_voters(admissions)
+        return self._cell.voters - PeerSet.from_indices(unsettled)
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         if self._is_first_candidate:
