@@ -52,3 +52,17 @@ def test_voters_leave_a_server_that_receives_only_small_packets_and_has_no_quoru
     submit_votes(simulation, [peer for peer in core if peer != 5])
 
     simulation.wait_for_round(4, 600)
+
+
+def test_voter_leaves_a_blocked_leader_that_reports_a_reachable_quorum():
+    simulation = start_mixed_fleet(6, 12, holders_per_cell=6, straggler_timeout_seconds=3.0)
+    epoch, phone = simulation.chain.epoch, 6
+    leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))
+    first, blocked, third, distant, *others = leaders[:6]
+    cut_links(simulation, [blocked], [third, distant, *others, *range(8, 12)])
+    cut_links(simulation, [phone], [first, distant])
+    cut_links(simulation, [first], [distant])
+    simulation.cut_off_peers([11])
+    submit_votes(simulation, [third, *others, *range(6, 11)])
+
+    assert phone in simulation.wait_for_round(1, 300).counted

@@ -487,7 +487,7 @@ class Attempt:
                 self._vote_count = vote_count
                 self._reachable_count = view.status.progress.reachable_count or 0
             self._handle_quorum_time(sender, view.status.progress.quorum_time)
-            self.voter.add_active_leader(sender, view.status.progress.reachable_count)
+            self.voter.add_active_leader(sender, view.status)
         if view.absent is not None:
             self._set_absent_peers(sender, view.absent & self.cell.voters)
 

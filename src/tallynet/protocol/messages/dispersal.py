@@ -88,6 +88,7 @@ class Receipts(AttemptMessage, tag=16):
 class RoundStatus(NamedTuple):
     is_sealed: bool
     progress: Progress
+    is_blocked: bool = False  # the sender reaches too few holders to admit a vote
 
 
 class CellView(AttemptMessage, tag=48):

@@ -116,6 +116,10 @@ class CellLeader:
         return self._voting_time < math.inf
 
     @property
+    def _is_blocked(self) -> bool:
+        return self._is_voting and self._log.is_blocked and not self._get_committed()[1]
+
+    @property
     def _is_stalled(self) -> bool:
         progress_time = max(self._tracker.progress_time, self._voting_time)
         return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
@@ -213,9 +217,8 @@ class CellLeader:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
         is_sealed = self._stage is not ClosingStage.OPEN
-        self._last_progress = CellView(
-            self._epoch.height, status=RoundStatus(is_sealed, request.progress)
-        )
+        status = RoundStatus(is_sealed, request.progress, self._is_blocked)
+        self._last_progress = CellView(self._epoch.height, status=status)
         self._announce_progress()
 
     def check_timeouts(self) -> None:
@@ -421,7 +424,7 @@ class CellLeader:
         missing = NO_PEERS if is_closed else self._find_unannounced_voters(admissions)
         is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or self.is_carrying
         cells = PeerSet.from_indices([index := self._cell.index])
-        is_blocked = not is_closed and self._is_voting and self._log.is_blocked
+        is_blocked = self._is_blocked
         submitted = [*self._tracker.announced, *self._claims] if is_blocked else []
         return CellReport(
             height,

@@ -334,9 +334,10 @@ class Supervisor:
                 router.send_to_reporters(request, excluded_peer=recipient)
 
     def _count_reachable_peers(self) -> int:
-        """A leader with partial links must not deny a quorum that another one of its cell sees."""
-        peers = self.reachable
-        for report in () if self.is_quorum_reachable else self._router.list_top_reports():
+        """A leader with partial links must not hide the peers that another one of its cell sees."""
+        peers, reports = self.reachable, self._router.list_top_reports()
+        has_overlap = sum(len(report.cells) for report in reports) > len(self._cells)
+        for report in reports if has_overlap or not self.is_quorum_reachable else ():
             voters = Subset.from_cells(self._epoch.layout, report.cells).build_set()
             peers |= (voters & self._epoch.registry.acceptors) - report.unreachable
         return len(peers)

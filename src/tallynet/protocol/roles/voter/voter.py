@@ -27,6 +27,7 @@ from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
     DispersalRequest,
+    RoundStatus,
     SlotFree,
     UploadRequest,
 )
@@ -174,10 +175,11 @@ class Voter:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now
 
-    def add_active_leader(self, leader: int, reachable_count: int | None) -> None:
+    def add_active_leader(self, leader: int, status: RoundStatus) -> None:
         """The first candidate that this peer reaches may itself reach too few holders."""
         self._active_leaders |= PeerSet.from_indices([leader])
-        if reachable_count is not None and reachable_count < self._decision_quorum:
+        count = status.progress.reachable_count
+        if status.is_blocked or (count is not None and count < self._decision_quorum):
             self._denial_times.setdefault(leader, self._clock.now)
         else:
             self._denial_times.pop(leader, None)
@@ -244,7 +246,10 @@ class Voter:
             self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:
-        """Return the active leaders and, if `leader` has long reported no quorum, a backup."""
+        """Return the active leaders and, if `leader` has long reported no quorum, a backup.
+
+        That is a quorum of the fleet, or of the cell's holders.
+        """
         others = self._active_leaders - self._detector.suspected
         if leader is None or leader not in self._denial_times:
             return others
