@@ -307,13 +307,14 @@ class MigrationTracker:
         self._retries = self._detector.create_retries()
 
     def _record_repetition(self) -> None:
-        """Restart the timeout, but only during the first timeout of a series of repetitions.
+        """Restart the timeout. A series of repetitions can at most double the wait.
 
         A peer with partial links can leave and return for ever, and must not keep the cell open.
         """
         now, timeout = self._clock.now, self._compute_timeout()
         if now >= self._repetition_time + timeout:
-            self._extension_deadline = now + timeout
+            wait_start = min(now, self._start_time) if self._is_in_progress else now
+            self._extension_deadline = wait_start + timeout
         self._repetition_time = now
         if now < self._extension_deadline:
             self._record_progress()
