@@ -74,6 +74,7 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
         for condition in (
             f"kind = {Table.LABELS:d} AND number = 15",
             f"kind IN ({Table.FRAGMENT:d}, {Table.CLOSED_SET:d}) AND number = {height}",
+            f"kind = {Table.VOTE:d} AND number = 17",
         ):
             execute_statement(peer.path / "state", f"UPDATE entries SET {DAMAGE} WHERE {condition}")
         peer.start(SHORT_FETCH_CODE)

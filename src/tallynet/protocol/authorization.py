@@ -157,7 +157,8 @@ class Sender:
 
     def is_fragment_source(self, message: tallying.FragmentsReply) -> bool:
         if not message.is_restored:
-            return self.is_server(message)
+            is_own_vote = self.index == message.voter and not message.fragments
+            return is_own_vote or self.is_server(message)
         # A refusal has no fragments. Its only effect is that the sender is not asked again.
         return all(self._is_custodian_of(item.voter) for item in message.fragments)
 

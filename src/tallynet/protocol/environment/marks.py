@@ -16,6 +16,7 @@ class Mark(enum.Enum):
     LABELS_FETCHED = enum.auto()
     CLOSED_SET_FETCHED = enum.auto()
     CLOSED_SET_LOST = enum.auto()
+    CLOSED_SET_REBUILT = enum.auto()
     VOTE_RELOADED = enum.auto()
     VOTE_UPLOADED_AGAIN = enum.auto()
     DELTA_UPLOAD_DECODED = enum.auto()

@@ -1,5 +1,7 @@
 """The inputs and outputs of tally tasks."""
 
+from typing import NamedTuple
+
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.messages.base import TallyMessage
@@ -9,13 +11,22 @@ from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.permission import TallyPermission
 
 
+class ConnectionRequest(NamedTuple):
+    """Asks the outbound-only `voters` to connect to `server`; see voter_connections.py."""
+
+    server: PeerIndex
+    voters: PeerSet
+
+
 class ClosedSetRequest(TallyMessage, tag=40):
     cell_index: Natural
+    connection: ConnectionRequest | None = None  # with it, the receiver sends no reply
 
 
 class ClosedSetReply(TallyMessage, tag=41):
     cell_index: Natural
     closed_set: Admissions | None
+    own_vote_id: VoteId | None = None  # without `closed_set`: the sender's vote in a final round
 
 
 class TaskRequest(TallyMessage, tag=42):
@@ -67,3 +78,4 @@ class FragmentsReply(TallyMessage, tag=47):
     # holders to rebuild this vote.
     is_restored: bool = False
     has_vote: bool = False  # the round is final, and the sender is the voter and stores that vote
+    slices: list[bytes] | None = None  # of that vote, from an outbound-only peer without fragments

@@ -24,6 +24,7 @@ from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
+from tallynet.protocol.roles.maintenance.loss_probe import LossProbe
 from tallynet.protocol.roles.maintenance.missed_votes import MissedVotes
 from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
@@ -80,6 +81,7 @@ class Repair:
         self.confirmations = ShareConfirmations(environment, detector, history)
         self._queue = RepairQueue(environment, disk, history, freshness, self.confirmations)
         self._missed_votes = MissedVotes(environment, disk, history, height_states)
+        self._loss_probe = LossProbe(environment, history, height_states)
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
         self._fragment_budget = RepairBudget(environment)
@@ -196,6 +198,7 @@ class Repair:
         for backfill in self._backfills:
             backfill.check_timeouts()
         self._check_lost_bases()
+        self._probe_lost_heights()
         if self._missed_votes.check_votes():
             self._queue.add_open_height()
         self._queue.examine_heights()
@@ -237,6 +240,15 @@ class Repair:
                 del self._lost_bases[height]
                 if self._lost.pop(height, None) is not None:
                     self._queue.repeat_height(height)
+
+    def _probe_lost_heights(self) -> None:
+        """Repair a height again once outbound-only voters have supplied what was lost."""
+        excluded = self._lost_bases.keys() | self._queue.rounds.keys()
+        self._loss_probe.retain_heights(self._lost)
+        lost = {height: keys for height, keys in self._lost.items() if height not in excluded}
+        if (height := self._loss_probe.find_recovered_height(lost)) is not None:
+            del self._lost[height]
+            self._queue.repeat_height(height)
 
     def _select_height(self) -> int | None:
         """Return the first examined height. A blocked one waits for all others, and for a pause."""
@@ -303,6 +315,7 @@ class Repair:
                 votes = job.recovery.fetch_admissions()
             is_search = votes is None and job.recovery is None
             if is_search and self._check_loss(job, store.get_silent_sources(cell)):
+                self._loss_probe.add_lost_cell(job.height, cell_index)
                 continue
             if votes is None:
                 return None

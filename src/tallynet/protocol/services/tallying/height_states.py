@@ -14,6 +14,7 @@ from tallynet.protocol.messages.base import TallyMessage
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
     ClosedSetRequest,
+    ConnectionRequest,
     FragmentsReply,
     FragmentsRequest,
     RestoreRequest,
@@ -21,9 +22,11 @@ from tallynet.protocol.messages.tallying import (
     TaskRequest,
     TaskResult,
 )
+from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.protocol.services.tallying.voter_connections import VoterConnections
 from tallynet.tally.codec import VectorCodec
 
 # Without a limit, reading or repairing many tallies keeps each in memory for its whole lease.
@@ -62,9 +65,12 @@ class HeightStates:
         self._history = history
         self._labels = labels
         self._is_tally_lost = is_tally_lost
+        self.connections = VoterConnections(environment, detector, history)
         self._stores: dict[int, VoteStore] = {}
         self._height_states: dict[int, HeightState] = {}
         self._expiries: dict[int, float] = {}
+        # By (height, cell index): the ids of a lost closed set that its voters have sent so far.
+        self._collected_ids: dict[tuple[int, int], Admissions] = {}
 
     def get_store(self, height: int) -> VoteStore:
         history = self._history
@@ -72,8 +78,16 @@ class HeightStates:
         if height not in self._stores:
             self._unload_finished_heights()
             epoch = history.load_epoch(height)
+            self._discard_expired_ids()
             self._stores[height] = VoteStore(
-                self._environment, self._detector, self._disk, self._random, history, epoch
+                self._environment,
+                self._detector,
+                self._disk,
+                self._random,
+                history,
+                epoch,
+                self._collected_ids,
+                self.connections,
             )
         return self._stores[height]
 
@@ -111,6 +125,8 @@ class HeightStates:
     def handle_message(self, sender: int, message: TallyMessage) -> None:
         height = message.subject_height
         match message:
+            case ClosedSetRequest(connection=ConnectionRequest()):
+                self.connections.handle_request(sender, message)
             case ClosedSetRequest():
                 self.get_store(height).handle_closed_set_request(sender, message)
             case ClosedSetReply():
@@ -130,6 +146,12 @@ class HeightStates:
             if (height_state := self._height_states.get(height)) is not None:
                 height_state.runner.check_timeouts()
                 height_state.reconstruction.check_timeouts()
+
+    def _discard_expired_ids(self) -> None:
+        history = self._history
+        for height, cell_index in list(self._collected_ids):
+            if height < history.get_last_height(history.first_retained_round):
+                del self._collected_ids[height, cell_index]
 
     def _unload_finished_heights(self) -> None:
         """Keep those that were used last. A later request computes the others again."""

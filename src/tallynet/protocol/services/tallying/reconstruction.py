@@ -162,6 +162,19 @@ class FragmentReconstruction:
         rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
         return rebuild
 
+    def restore_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bool | None:
+        """Rebuild the vote on this peer, in one pass over its sources, and store the fragment.
+
+        Return whether that has succeeded, or None until the pass has ended.
+        """
+        rebuild = self.rebuild_vote(voter, vote_id)
+        if rebuild.vote is not None:
+            self._store.add_fragments(_build_fragments(rebuild, [fragment_index]))
+        elif rebuild.silent_sources is None:
+            return None
+        self.discard_rebuild(rebuild)
+        return rebuild.vote is not None
+
     def discard_rebuild(self, rebuild: Rebuild) -> None:
         if not rebuild.requests:
             del self._rebuilds[rebuild.voter, rebuild.vote_id]
@@ -192,6 +205,8 @@ class FragmentReconstruction:
                 if rebuild.vote_id == vote_id and fragment_index < MAXIMUM_FRAGMENT_COUNT:
                     rebuild.fragments[fragment_index] = data
                     rebuild.contributors.add(sender)
+            if reply.slices:
+                self._add_voter_slices(rebuild, reply.slices)
             self._decode_vote(rebuild)
             self._answer_requests(rebuild)
             if sender not in rebuild.contributors:  # another holder is asked in its place
@@ -206,13 +221,31 @@ class FragmentReconstruction:
                 self._request_fragments(rebuild)
 
     def _read_own_slices(self, cell: Cell, vote_id: VoteId) -> list[bytes] | None:
-        """A vote that holders have carried over is saved with the slices of another attempt."""
         saved = read_saved_vote(self._disk, self._epoch.round_number)
-        if saved is None or (vector := decode_vote(self._codec, saved.slices, vote_id)) is None:
+        return None if saved is None else self._convert_slices(cell, vote_id, saved.slices)
+
+    def _convert_slices(
+        self, cell: Cell, vote_id: VoteId, slices: list[bytes]
+    ) -> list[bytes] | None:
+        """A vote that holders have carried over is saved with the slices of another attempt."""
+        if (vector := decode_vote(self._codec, slices, vote_id)) is None:
             return None
-        if len(saved.slices) == cell.slice_count:
-            return saved.slices
+        if len(slices) == cell.slice_count:
+            return slices
         return self._codec.encode_slices(vector, cell.slice_count)
+
+    def _add_voter_slices(self, rebuild: Rebuild, saved_slices: list[bytes]) -> None:
+        """Store all of the vote: most holders have no connection to its voter, and ask this one."""
+        if (slices := self._convert_slices(rebuild.cell, rebuild.vote_id, saved_slices)) is None:
+            return
+        rebuild.fragments = dict(enumerate(slices))
+        vote = (rebuild.voter, rebuild.vote_id)
+        self._store.add_fragments([Fragment(*vote, *item) for item in enumerate(slices)])
+
+    def _is_outbound_source(self, voter: int) -> bool:
+        """Return whether only the peers to which `voter` has connected can fetch its vote."""
+        is_outbound = voter != self._index and not self._epoch.registry.members[voter].is_dialable
+        return is_outbound and self._store.custody.is_final
 
     def _list_queued_rebuilds(self) -> list[Rebuild]:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""
@@ -260,7 +293,10 @@ class FragmentReconstruction:
             self._store.current_height, height, rebuild.voter, rebuild.vote_id
         )
         holders = rotate_items(rebuild.cell.holders, rebuild.voter)
-        for sources in (holders, self._store.iterate_repairers(rebuild.cell)):
+        voter = rebuild.voter
+        is_source = self._is_outbound_source(voter) and self._store.is_connected(voter)
+        voters = [voter] if is_source else []
+        for sources in (holders, self._store.iterate_repairers(rebuild.cell), voters):
             pending = self._select_holders(rebuild, sources)
             for peer in pending:
                 rebuild.request_times.setdefault(peer, self._clock.now)
@@ -304,7 +340,12 @@ class FragmentReconstruction:
         rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.responders)
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
         rebuild.has_reached_quorum = len(rebuild.answered & set(rebuild.cell.holders)) >= quorum
-        refused = [rebuild] if self._find_unheard_owners(rebuild) else []
+        is_voter_unheard = (
+            self._is_outbound_source(rebuild.voter) and rebuild.voter not in rebuild.answered
+        )
+        if is_voter_unheard:
+            self._store.request_connections(rebuild.cell, PeerSet.from_indices([rebuild.voter]))
+        refused = [rebuild] if is_voter_unheard or self._find_unheard_owners(rebuild) else []
         if not rebuild.has_reached_quorum:  # the others would fail in the same way
             refused += self._list_queued_rebuilds()
         for item in refused:
@@ -332,11 +373,8 @@ class FragmentReconstruction:
     def _answer_requests(self, rebuild: Rebuild) -> None:
         if rebuild.vote is None or not rebuild.requests:
             return
-        vote_id, fragments = rebuild.vote
-        if (last_index := max(index for _, index in rebuild.requests)) >= len(fragments):
-            fragments = encode_fragments(fragments, max(last_index + 1, len(rebuild.cell.holders)))
-        for peer, fragment_index in rebuild.requests:
-            fragment = Fragment(rebuild.voter, vote_id, fragment_index, fragments[fragment_index])
+        fragments = _build_fragments(rebuild, [index for _, index in rebuild.requests])
+        for (peer, _), fragment in zip(rebuild.requests, fragments, strict=True):
             self._send_reply(peer, rebuild.voter, [fragment])
         rebuild.requests.clear()
 
@@ -345,3 +383,11 @@ class FragmentReconstruction:
         self._outbox.send_message(
             peer, FragmentsReply(*heights, voter, fragments, is_restored=True)
         )
+
+
+def _build_fragments(rebuild: Rebuild, indices: list[int]) -> list[Fragment]:
+    assert rebuild.vote is not None
+    vote_id, data = rebuild.vote
+    if (last_index := max(indices)) >= len(data):
+        data = encode_fragments(data, max(last_index + 1, len(rebuild.cell.holders)))
+    return [Fragment(rebuild.voter, vote_id, index, data[index]) for index in indices]

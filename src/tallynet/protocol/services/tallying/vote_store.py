@@ -8,13 +8,13 @@ from random import Random
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
-from tallynet.protocol.chain.saved_vote import read_saved_vote
+from tallynet.protocol.chain.saved_vote import read_own_vote_id, read_saved_vote
 from tallynet.protocol.chain.vote_ids import read_archived_set
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.fetch import Fetch, Fetches
+from tallynet.protocol.environment.fetch import UNPACED_PASS_COUNT, Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
@@ -36,6 +36,11 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.services.tallying.vote_id_collector import VoteIdCollector
+from tallynet.protocol.services.tallying.voter_connections import VoterConnections
+
+# Above this size, a `FragmentsReply` has only the fragments that a rebuild needs, to fit a frame.
+MAX_REDUNDANT_REPLY_BYTES = 2**23
 
 
 class VoteStore:
@@ -47,6 +52,8 @@ class VoteStore:
         random: Random,
         history: History,
         epoch: Epoch,
+        collected_ids: dict[tuple[int, int], Admissions],
+        connections: VoterConnections,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -62,6 +69,9 @@ class VoteStore:
         self._unsaved: list[Fragment] = []
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
         self._fetches = Fetches()
+        self._connections = connections
+        self._collected_ids = collected_ids  # by (height, cell index)
+        self._collectors: dict[int, VoteIdCollector] = {}  # by cell index, for a failed fetch
         # With (cell index, current height). A failing rebuild searches them on every check.
         self._repairers: tuple[tuple[int, int] | None, list[int]] = (None, [])
         self._report_time = self._clock.now  # the earliest for the next report of a loss
@@ -73,6 +83,12 @@ class VoteStore:
     @property
     def is_fetching(self) -> bool:
         return bool(self._fetches)
+
+    @property
+    def _is_retained(self) -> bool:
+        """Whether the round is final with this attempt, and its voters still store their votes."""
+        first_round = self._history.first_retained_round
+        return self.custody.is_final and self.epoch.round_number >= first_round
 
     @cached_property
     def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
@@ -159,6 +175,12 @@ class VoteStore:
             self._disk.write_row(key, encode_value(self._unsaved))
             self._unsaved = []
 
+    def request_connections(self, cell: Cell, voters: PeerSet) -> None:
+        self._connections.request_connections(self.epoch, cell, voters)
+
+    def is_connected(self, voter: int) -> bool:
+        return self._connections.is_connected(voter)
+
     def get_voter_cell(self, voter: int) -> Cell:
         if (cell := self.epoch.layout.get_cell(voter)) is None:
             raise RemoteProtocolError(f"peer {voter} is no voter at height {self.epoch.height}")
@@ -177,6 +199,7 @@ class VoteStore:
             self._closed_sets[cell_index] = closed_set
             self._disk.write_row(self._build_key(cell_index), encode_value(closed_set))
             self._fetches.pop(cell_index, None)
+            self._collected_ids.pop((self.epoch.height, cell_index), None)
             self._outbox.notify_progress()
             self._on_change()
 
@@ -186,12 +209,24 @@ class VoteStore:
             self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
         return closed_set
 
+    def discard_paced_search(self, cell: Cell) -> None:
+        """Make the next `fetch_closed_set` ask every source again at once.
+
+        An earlier pass is not interrupted: a client may be waiting for `has_search_ended`.
+        """
+        if (fetch := self._fetches.get(cell.index)) and fetch.failure_count >= UNPACED_PASS_COUNT:
+            del self._fetches[cell.index]
+            self._collectors.pop(cell.index, None)
+
     def get_silent_sources(self, cell: Cell) -> PeerSet | None:
         """Return the sources of the closed set that have not answered, if its search has failed.
 
-        Outbound-only voters are omitted: they may have a copy, but cannot be asked for it.
+        Outbound-only voters are omitted: they are asked only while they are connected.
         """
         if (fetch := self._fetches.get(cell.index)) is None or fetch.silent_sources is None:
+            return None
+        collector = self._collectors.get(cell.index)
+        if self._is_retained if collector is None else collector.is_waiting:
             return None
         members = self._history.epoch.registry.members
         return PeerSet.from_indices(
@@ -243,8 +278,12 @@ class VoteStore:
     def handle_closed_set_request(self, sender: int, request: ClosedSetRequest) -> None:
         cell_index = request.cell_index
         closed_set = self.get_closed_set(cell_index)
-        reply = ClosedSetReply(self._history.height, self.epoch.height, cell_index, closed_set)
-        self._outbox.send_message(sender, reply)
+        own_id = None
+        own_cell = self.epoch.layout.get_cell(self._environment.identity.index)
+        if closed_set is None and self._is_retained and own_cell and own_cell.index == cell_index:
+            own_id = read_own_vote_id(self._disk, self.epoch.round_number, self.epoch.height)
+        heights = (self._history.height, self.epoch.height)
+        self._outbox.send_message(sender, ClosedSetReply(*heights, cell_index, closed_set, own_id))
 
     def handle_closed_set_reply(self, sender: int, reply: ClosedSetReply) -> None:
         if (fetch := self._fetches.get(reply.cell_index)) is None:
@@ -252,6 +291,8 @@ class VoteStore:
         if reply.closed_set is None or self._contradicts_decision(
             reply.cell_index, reply.closed_set
         ):
+            if (collector := self._collectors.get(reply.cell_index)) is not None:
+                collector.add_reply(sender, reply.own_vote_id)
             fetch.handle_refusal(sender)
             return
         cell = self.epoch.layout.cells[reply.cell_index]
@@ -264,15 +305,48 @@ class VoteStore:
         voter, vote_id = request.voter, request.vote_id
         stored = self.fragments.get((voter, vote_id), {})
         fragments = [Fragment(voter, vote_id, *item) for item in stored.items()]
+        if sum(map(len, stored.values())) > MAX_REDUNDANT_REPLY_BYTES:
+            fragments = sorted(fragments)[: self.get_voter_cell(voter).slice_count]
         is_own = voter == self._environment.identity.index and self.custody.is_final
         saved = read_saved_vote(self._disk, self.epoch.round_number) if is_own else None
         has_vote = saved is not None and get_vote_id(saved.digest) == vote_id
         heights = (self._history.height, self.epoch.height)
-        reply = FragmentsReply(*heights, voter, fragments, has_vote=has_vote)
+        is_source = has_vote and not (
+            fragments or self._environment.identity.certificate.is_dialable
+        )
+        slices = saved.slices if saved is not None and is_source else None
+        reply = FragmentsReply(*heights, voter, fragments, has_vote=has_vote, slices=slices)
         self._outbox.send_message(sender, reply)
 
     def check_timeouts(self) -> None:
         self._fetches.check_timeouts()
+        self._collectors = {i: item for i, item in self._collectors.items() if i in self._fetches}
+        for cell_index, fetch in list(self._fetches.items()):
+            if fetch.silent_sources is not None and self._is_retained:
+                self._rebuild_closed_set(cell_index)
+            else:
+                self._collectors.pop(cell_index, None)
+
+    def _rebuild_closed_set(self, cell_index: int) -> None:
+        if cell_index not in self._collectors:
+            _, final = self._history.get_final(self.epoch.round_number)
+            self._collectors[cell_index] = VoteIdCollector(
+                self._environment,
+                self._detector,
+                self._history,
+                self._connections,
+                self.epoch.height,
+                cell_index,
+                final.participants & self.epoch.layout.cells[cell_index].voters,
+                final.closed_set_checksums[cell_index],
+                self._collected_ids.setdefault((self.epoch.height, cell_index), {}),
+            )
+        collector = self._collectors[cell_index]
+        if (closed_set := collector.collect_ids()) is None:
+            self.request_connections(self.epoch.layout.cells[cell_index], collector.missing_voters)
+        else:
+            self._outbox.count_mark(Mark.CLOSED_SET_REBUILT)
+            self.add_closed_set(cell_index, closed_set)
 
     def _is_absent(self, peer: int, wait_start: float, absent: PeerSet) -> bool:
         if peer in absent or self._detector.has_failed_since(peer, wait_start):
