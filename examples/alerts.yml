@@ -4,18 +4,24 @@ groups:
   - name: tallynet
     rules:
       - alert: TallynetQuorumUnreachable
-        expr: max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_decision_quorum)
+        # Reachable peers are no quorum if most have lost or restored their disks, so this uses the cause.
+        expr: max by (job) (tallynet_cause{cause=~"waiting_for_.*|deciding"}) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Reachable peers: {{ $value }}, which is below the quorum. No round can become final."
-          remedy: Start or reconnect the missing peers; removing them needs a quorum too.
+          summary: No peer that answers has a quorum. No round can become final.
+          remedy: >-
+            `tallynet cluster status` prints the reason. Start or reconnect the missing peers; removing them
+            needs a quorum too. If most disks are lost or restored, run `tallynet cluster recover`.
 
       - alert: TallynetQuorumMarginLow
+        # Each peer's gauges are compared with its own: a removed peer exports those of an old registry.
         expr: >-
-          0 <= (max by (job) (tallynet_reachable_peers) - max by (job) (tallynet_decision_quorum))
-          < 0.1 * max by (job) (tallynet_always_on_peers)
-          and max by (job) (tallynet_reachable_peers) < max by (job) (tallynet_always_on_peers)
+          max by (job) (tallynet_reachable_peers - tallynet_decision_quorum >= 0)
+          unless max by (job) (
+            tallynet_reachable_peers - tallynet_decision_quorum >= 0.1 * tallynet_always_on_peers
+            or tallynet_reachable_peers >= tallynet_always_on_peers
+          )
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -25,7 +31,7 @@ groups:
       - alert: TallynetRoundStalled
         # Set `for` well above the usual duration of a round.
         expr: >-
-          max by (job) (tallynet_votes) > 0
+          max by (job) (tallynet_votes unless ignoring (cause) tallynet_cause{cause="removed"} == 1) > 0
           and max by (job) (tallynet_final_rounds_total) == max by (job) (tallynet_final_rounds_total offset 1h)
           unless max by (job) (tallynet_cause{cause=~"waiting_for_intermittent_peers|waiting_for_confirmations"}) == 1
         for: 1h

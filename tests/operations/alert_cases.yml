@@ -46,6 +46,7 @@ tests:
       - {series: 'tallynet_final_rounds_total{job="tallynet"}', values: 7x150}
       - {series: 'tallynet_aborted_attempts_total{job="tallynet"}', values: 0x100 1+1x50}
       - {series: 'tallynet_cause{job="tallynet",cause="no_quorum"}', values: 0x20 1x130}
+      - {series: 'tallynet_cause{job="tallynet",cause="waiting_for_votes"}', values: 1x20 0x130}
       - {series: 'up{job="tallynet"}', values: 1x20 0x130}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -59,3 +60,75 @@ tests:
           - {labels: '{alertname="TallynetAbortsRepeated"}', value: 1}
           - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
           - {labels: '{alertname="TallynetPeerDown"}', value: 1}
+
+  - name: most servers have lost their disks
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="a"}', values: 5x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="a"}', values: 3x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="a"}', values: 5x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="waiting_for_votes"}', values: 0x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="no_quorum"}', values: 1x150}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetQuorumUnreachable"}', value: 1}
+          - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
+
+  - name: every server is restored, and none becomes ready
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="a"}', values: 5x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="a"}', values: 3x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="a"}', values: 5x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="waiting_for_votes"}', values: 0x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="catching_up"}', values: 1x150}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetQuorumUnreachable"}', value: 1}
+          - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
+
+  - name: a removed server keeps running beside 3 healthy, idle peers
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="a"}', values: 3x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="a"}', values: 2x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="a"}', values: 3x150}
+      - {series: 'tallynet_votes{job="tallynet",instance="a"}', values: 0x150}
+      - {series: 'tallynet_final_rounds_total{job="tallynet",instance="a"}', values: 7x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="waiting_for_votes"}', values: 1x150}
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="b"}', values: 0x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="b"}', values: 4x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="b"}', values: 6x150}
+      - {series: 'tallynet_votes{job="tallynet",instance="b"}', values: 1x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="waiting_for_votes"}', values: 0x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="removed"}', values: 1x150}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
+
+  - name: a removed server keeps running beside 4 healthy, idle peers
+    interval: 1m
+    input_series:
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="a"}', values: 4x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="a"}', values: 3x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="a"}', values: 4x150}
+      - {series: 'tallynet_votes{job="tallynet",instance="a"}', values: 0x150}
+      - {series: 'tallynet_final_rounds_total{job="tallynet",instance="a"}', values: 7x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="a",cause="waiting_for_votes"}', values: 1x150}
+      - {series: 'tallynet_reachable_peers{job="tallynet",instance="b"}', values: 0x150}
+      - {series: 'tallynet_decision_quorum{job="tallynet",instance="b"}', values: 4x150}
+      - {series: 'tallynet_always_on_peers{job="tallynet",instance="b"}', values: 6x150}
+      - {series: 'tallynet_votes{job="tallynet",instance="b"}', values: 1x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="waiting_for_votes"}', values: 0x150}
+      - {series: 'tallynet_cause{job="tallynet",instance="b",cause="removed"}', values: 1x150}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 150m
+        exp_samples:
+          - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
