@@ -3,12 +3,14 @@
 import pytest
 
 from tallynet.consensus.messages import Accept
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.services.membership.removal_policy import RemovalPlan, RemovalPolicy
 from tallynet.runtime.keys import generate_operator_key
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -430,3 +432,43 @@ def test_void_confirmation_is_renewed_only_by_a_new_submission(is_repeated):
 
     submit_removals(simulation, 1, [OLD_SERVER], is_loss_confirmed=True)
     wait_for_removal(simulation, [OLD_SERVER])
+
+
+def run_round_with_unsigned_removal(simulation, monkeypatch, leaving_peers):
+    """Decide as formats 2 and 3 do: `leaving` is set, and `accepted_removals` is empty."""
+    plan = RemovalPlan(leaving=PeerSet.from_indices(leaving_peers))
+    with monkeypatch.context() as patch:
+        patch.setattr(RemovalPolicy, "plan_removals", lambda *_: plan)
+        run_round(simulation, simulation.registered)
+    assert list(simulation.chain.epoch.layout.leaving) == leaving_peers
+
+
+def test_unsigned_removal_outlives_a_decision_without_a_remaining_server(monkeypatch):
+    members = [build_member(index, accepts_inbound=index < 3) for index in range(8)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round_with_unsigned_removal(simulation, monkeypatch, [0, 1])
+    simulation.stop_peers([2])
+    run_round(simulation, list_running_peers(simulation))
+    assert not simulation.chain.epoch.layout.leaving  # they hold the new votes
+    simulation.stop_peers([3])
+    start_peers(simulation, [2, 3])
+    run_round(simulation, range(8))
+
+    assert list(simulation.chain.epoch.layout.leaving) == [0, 1]
+    for peer in range(8):
+        pending = get_status(simulation, peer).pending_removals
+        assert (pending.count, pending.state) == (2, "blocked")
+    submit_removals(simulation, 2, [0, 1])
+    wait_for_removal(simulation, [0, 1])
+    simulation.wait_for_catch_up(range(2, 8), TIMEOUT_SECONDS)
+    assert get_status(simulation, 2).pending_removals is None
+
+
+def test_unsigned_removal_that_an_earlier_release_has_dropped_stays_dropped(monkeypatch):
+    simulation = start_network(4, FIXED_RATES)
+    run_round_with_unsigned_removal(simulation, monkeypatch, [0])
+    run_round_with_unsigned_removal(simulation, monkeypatch, [])
+    run_round(simulation, range(4))
+
+    assert not simulation.chain.epoch.layout.leaving
+    assert get_status(simulation, 1).pending_removals is None

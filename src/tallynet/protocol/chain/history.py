@@ -78,6 +78,8 @@ class History:
         self.last_final_round = 0  # by the decisions; clients get `Finality.last_final_round`
         self.needs_confirmations = False  # according to the decision of that round
         self.keyring = Keyring.from_genesis(genesis)  # of the current height
+        # The servers whose removal a decision of format 2 or 3 has begun, without its signature.
+        self.unsigned_leaving_peers = NO_PEERS
         self._genesis = genesis
         self._disk = disk
         self._aborted_rounds = array("q")  # the round of each abort
@@ -200,9 +202,25 @@ class History:
             self._removal_heights[removal.index] = decision.height
         self._reachability.add_decision(decision)
         self.keyring = self.keyring.apply_decision(decision)
+        if decision.leaving or self.unsigned_leaving_peers:
+            self._update_unsigned_leaving_peers(decision)
         self.height += 1
         if decision.is_rebalance:
             self._placement_heights.append(self.height)
+
+    def _update_unsigned_leaving_peers(self, decision: Decision) -> None:
+        """An empty `decision.leaving` ends their removal only if it could have listed them.
+
+        A recovery lists none, nor does a decision for which no remaining server is reachable.
+        """
+        signed = PeerSet.from_indices(self.keyring.accepted_removals)
+        signed |= PeerSet.from_indices(removal.index for removal in decision.removals)
+        peers = decision.leaving
+        if not peers and (previous := self.unsigned_leaving_peers - signed):
+            remaining = self._build_registry(decision.height).servers - signed - previous
+            if decision.is_recovery or not remaining & decision.reachable:
+                peers = previous
+        self.unsigned_leaving_peers = peers - signed
 
     def _build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)

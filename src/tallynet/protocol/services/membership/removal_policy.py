@@ -62,7 +62,7 @@ def find_unsigned_leaving_peers(history: History) -> PeerSet:
 
     Those decisions lack the signed removal. The servers keep leaving until it is submitted again.
     """
-    return history.epoch.layout.leaving - PeerSet.from_indices(history.keyring.accepted_removals)
+    return history.unsigned_leaving_peers & history.epoch.registry.indices
 
 
 def describe_duplicate_index(index: int) -> str:
