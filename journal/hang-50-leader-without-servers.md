@@ -14,7 +14,7 @@ ready in 90 s, in place of 45 s. A voter asks one only after its
 leader has reported for 15 s that no quorum is reachable, since a slow upload must not start a second leader, and keeps it for 30 s, since a
 backup leads only after 15 s of requests. On real processes, the round is final after 17 s.
 
-**Not changed.** A membership change also goes to the first reachable leader only. A second route would keep a withdrawn join alive.
+**Not changed.** A join also goes to the first reachable leader only. A second route would keep a withdrawn join alive. For removals and key orders, see hang-71.
 
 **Cost.** While no quorum exists, a starting peer and a waiting voter send each request twice.
 

@@ -12,6 +12,7 @@ from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.services.membership.removal_policy import RemovalPlan, RemovalPolicy
 from tallynet.runtime.keys import generate_operator_key
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -472,3 +473,30 @@ def test_unsigned_removal_that_an_earlier_release_has_dropped_stays_dropped(monk
 
     assert not simulation.chain.epoch.layout.leaving
     assert get_status(simulation, 1).pending_removals is None
+
+
+@pytest.mark.parametrize("is_voting", [False, True])
+@pytest.mark.parametrize("leader_count", [1, 2])
+@pytest.mark.parametrize("change", ["removal", "key_order"])
+def test_change_from_a_phone_passes_leaders_that_reach_no_other_server(
+    change, leader_count, is_voting
+):
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(12)]
+    simulation = start_network(members, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))[:leader_count]
+    connected = sorted(set(range(5)).difference(leaders))
+    simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (leaders, range(5)))))
+    simulation.scheduler.advance_time(15)
+    if is_voting:
+        submit_votes(simulation, connected[:1])
+
+    if change == "removal":
+        submit_removals(simulation, 5, [11])
+        wait_for_removal(simulation, [11])
+    else:
+        order = simulation.sign_change(KeyOrder(1, "rotate", generate_operator_key().public_key))
+        process, server = simulation.nodes[5].process, simulation.nodes[connected[0]].process.peer
+        process.call_peer(process.peer.requests.submit_key_orders, [order])
+        process.request_flush()
+        simulation.wait_until(lambda: server.keyring.sequence, TIMEOUT_SECONDS, "the order")

@@ -53,11 +53,16 @@ class MembershipAgent:
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
         self._key_orders: tuple[KeyOrder, ...] = ()
+        self._key_order_time = math.inf  # since when `_key_orders` has been non-empty
         self._keyring = history.keyring  # it authorizes every pending change
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
         self._requested_height = 0
         self._withdrawal_expiry = -math.inf  # until when the proposer may have older joins
         self._retries = detector.create_retries()
+        self._leader: int | None = None  # the recipient of the last request
+        self._backup: int | None = None  # a second recipient of removals and key orders
+        self._wait_height = 0
+        self._wait_start = math.inf  # since when those have had no decision and no leader's reply
 
     def submit_removals(self, removals: list[Removal]) -> None:
         self._removals.add_batch(removals)
@@ -70,9 +75,13 @@ class MembershipAgent:
     def handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
         if sender in self._history.epoch.registry.members:
             self._removals.handle_reply(reply)
+            if sender == self._leader:
+                self._wait_start = math.inf
 
     def submit_key_orders(self, orders: Iterable[KeyOrder]) -> None:
         """They do not expire, since the proposer has no reason to refuse them."""
+        if not self._key_orders:
+            self._key_order_time = self._clock.now
         merged = sorted({*self._key_orders, *orders}, key=lambda order: order.sequence)
         self._key_orders = self._history.keyring.select_orders(merged)
         self._retries = self._detector.create_retries()
@@ -108,6 +117,8 @@ class MembershipAgent:
         is_withdrawing = (
             self._clock.now < self._withdrawal_expiry and self._requested_height == epoch.height
         )
+        if not (self._removals or self._key_orders) or epoch.height != self._wait_height:
+            self._wait_height, self._wait_start = epoch.height, math.inf
         if not (nonces or self._removals or self._key_orders or is_withdrawing):
             return
         self._clock.schedule_tick()
@@ -122,11 +133,38 @@ class MembershipAgent:
             request = ChangeRequest(epoch.height, joins, [], nonces, age_seconds, self._key_orders)
             request = attach_batches(request, self._removals.list_batches())
             self._outbox.send_message(leader, request)
+        self._leader = leader
+        if leader is not None and (self._removals or self._key_orders):
+            self._send_backup_request()
+
+    def _send_backup_request(self) -> None:
+        """The leader may reach no quorum. A backup gets no join, since that may be withdrawn."""
+        epoch, delay = self._history.epoch, self._timing.takeover_delay_seconds
+        cell = epoch.layout.get_cell(self._identity.index)
+        self._wait_start = min(self._wait_start, self._clock.now)
+        backup = self._detector.select_backup(
+            cell.iterate_leaders(epoch.height) if cell else (),
+            self._wait_start - delay,
+            period_seconds=2 * delay,
+        )
+        if backup is not None and (backup == self._leader or not epoch.is_server(backup)):
+            backup = None
+        if self._backup is not None and self._backup not in (backup, self._leader):
+            # It must not keep forwarding a refused batch that `submit_removals` then withdraws.
+            self._outbox.send_message(self._backup, ChangeRequest(epoch.height, [], []))
+        self._backup = backup
+        if backup is not None and self._retries.should_transmit((epoch.height, "backup"), backup):
+            age_seconds = self._compute_age_seconds(())
+            request = ChangeRequest(epoch.height, [], [], {}, age_seconds, self._key_orders)
+            request = attach_batches(request, self._removals.list_batches())
+            self._outbox.send_message(backup, request)
 
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
         """A change can take several decisions, and waits for a slow round only once."""
         start_times = [self._joining[index].start_time for index in joining]
         start_times.append(self._removals.start_time)
+        if self._key_orders:
+            start_times.append(self._key_order_time)
         return int(max(0, self._clock.now - max(min(start_times), self._round_time)))
 
     def _discard_unauthorized_changes(self) -> None:
