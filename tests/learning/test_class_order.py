@@ -5,7 +5,7 @@ import pytest
 from sklearn.base import clone
 from sklearn.calibration import CalibratedClassifierCV
 from sklearn.ensemble import HistGradientBoostingClassifier, VotingClassifier
-from sklearn.linear_model import LogisticRegression
+from sklearn.linear_model import LogisticRegression, LogisticRegressionCV
 from sklearn.metrics import make_scorer, recall_score
 from sklearn.model_selection import (
     FixedThresholdClassifier,
@@ -91,6 +91,35 @@ def test_scorer_applies_to_the_class_that_it_names(class_names, scoring):
 def test_tuned_threshold_applies_to_the_default_positive_class():
     estimator = TunedThresholdClassifierCV(LogisticRegression(), scoring="recall")
     check_predictions(estimator, np.where(SCORES > 0.8, 1, 2), [1, 2])
+
+
+@pytest.mark.parametrize("class_names", [[1, 2, 3], [-1, 0, 1]], ids=str)
+def test_multiclass_scorer_gets_no_positive_class(class_names):
+    targets = np.array(class_names)[np.digitize(SCORES, [-1, 1])]
+    grid = {"n_neighbors": [1, 25]}
+    search = GridSearchCV(KNeighborsClassifier(), grid, scoring="average_precision")
+    check_predictions(search, targets, class_names)
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+@pytest.mark.parametrize("class_names", [[0, 1], [1, 2]], ids=str)
+@pytest.mark.parametrize("parameters", [{}, {"scoring": "f1"}], ids=str)
+def test_estimator_that_selects_its_own_positive_class_keeps_its_scoring(class_names, parameters):
+    estimator = LogisticRegressionCV(Cs=3, **parameters)
+    check_predictions(estimator, np.where(SCORES > 0.8, *class_names), class_names)
+
+
+@pytest.mark.parametrize(
+    ("estimator", "class_names"),
+    [
+        (WEIGHTED, [True, False]),
+        (FixedThresholdClassifier(LogisticRegression(), threshold=0.9, pos_label=1.0), [1, 2]),
+        (GridSearchCV(LogisticRegression(), {"class_weight": np.array([{1: 9}])}), [1, 2]),
+    ],
+    ids=["integer_for_boolean", "float_for_integer", "array_of_candidates"],
+)
+def test_class_is_recognized_in_another_type(estimator, class_names):
+    check_predictions(estimator, np.where(SCORES > 0, *class_names), class_names)
 
 
 def test_frozen_candidate_of_a_search_is_refused():

@@ -15,13 +15,15 @@ from sklearn.ensemble import (
     StackingClassifier,
     VotingClassifier,
 )
-from sklearn.metrics import get_scorer
+from sklearn.linear_model import LogisticRegressionCV, RidgeClassifierCV
+from sklearn.metrics import get_scorer, get_scorer_names
 from sklearn.multiclass import OneVsOneClassifier, OneVsRestClassifier, OutputCodeClassifier
 
 from tallynet.learning.arrays import convert_names
 from tallynet.learning.task import Task
 
 _SEARCH_SPACE_NAMES = ("param_grid", "param_distributions")
+_CANDIDATE_LIST_TYPES = (list, tuple, np.ndarray)
 # Their members and their own parameters see the rank of each class among those that have a row.
 _RANKING_TYPES = (
     BaggingClassifier,
@@ -31,6 +33,8 @@ _RANKING_TYPES = (
 )
 # These fit their members to 0 and 1, which are not classes of the task.
 _BINARIZING_TYPES = (OneVsOneClassifier, OneVsRestClassifier, OutputCodeClassifier)
+# These choose their scorer's classes themselves.
+_SELF_SCORING_TYPES = (LogisticRegressionCV, RidgeClassifierCV)
 
 
 class ClassNumbering(NamedTuple):
@@ -90,11 +94,13 @@ def _encode_parameter(
 
     if _has_owner(root, path, _BINARIZING_TYPES):
         return value
+    if name == "scoring" and _has_owner(root, path, _SELF_SCORING_TYPES):
+        return value
     if name in _SEARCH_SPACE_NAMES and isinstance(value, list):
         return [_encode_parameter(root, path, space, numbering, is_ranked) for space in value]
     if name in _SEARCH_SPACE_NAMES and isinstance(value, dict):
-        # Any other value is a distribution, or an array of numbers.
-        lists = {key: items for key, items in value.items() if isinstance(items, list | tuple)}
+        # Any other value is a distribution.
+        lists = {k: items for k, items in value.items() if isinstance(items, _CANDIDATE_LIST_TYPES)}
         return value | {key: [encode_candidate(key, item) for item in lists[key]] for key in lists}
     is_ranked = is_ranked or _has_owner(root, path, _RANKING_TYPES)
     return _encode_value(name, value, numbering, is_ranked)
@@ -111,7 +117,7 @@ def _encode_value(name: str, value: Any, numbering: ClassNumbering, is_ranked: b
         numbers = _encode_classes(list(value), numbering, is_ranked)
         weights = zip(numbers, value.values(), strict=True)
         return {number: weight for (number, has_row), weight in weights if has_row}
-    is_class = isinstance(value, str | int | np.integer) and value != "most_frequent"
+    is_class = np.isscalar(value) and value != "most_frequent"
     if name in ("constant", "outlier_label", "pos_label") and is_class:
         return _encode_classes([value], numbering, is_ranked)[0][0]
     if name in ("priors", "class_prior") and np.shape(value) == (task.class_count,):
@@ -128,12 +134,13 @@ def _encode_scoring(scoring: Any, numbering: ClassNumbering) -> Any:
         scoring = {name: name for name in scoring}
     if isinstance(scoring, dict):
         return {name: _encode_scoring(item, numbering) for name, item in scoring.items()}
-    scorer = get_scorer(scoring) if isinstance(scoring, str) else scoring
+    scorer = get_scorer(scoring) if scoring in get_scorer_names() else scoring
     if not hasattr(scorer, "_score_func"):
         return scoring
     scorer, arguments = copy.copy(scorer), dict(scorer._kwargs)
     parameter = inspect.signature(scorer._score_func).parameters.get("pos_label")
-    if parameter and parameter.default == 1 and "1" in numbering.task.class_names:
+    names = [numbering.task.class_names[index] for index in numbering.present]
+    if parameter and parameter.default == 1 and len(names) == 2 and "1" in names:
         arguments.setdefault("pos_label", 1)
     if "pos_label" in arguments:
         arguments["pos_label"] = _encode_value(
@@ -154,6 +161,8 @@ def _encode_classes(
     Integers are ranks if `is_ranked`, and else indices unless all are class names; -1 abstains.
     """
     task, order, present = numbering
+    if set(task.class_names) == {"False", "True"}:  # scikit-learn finds True under the key 1
+        values = [bool(value) if value in (0, 1) else value for value in values]
     are_names = set(convert_names("class parameter", values)) <= set(task.class_names)
     are_indices = all(value in range(-1, task.class_count) for value in values)
     if are_indices and is_ranked:
