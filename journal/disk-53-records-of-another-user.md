@@ -15,7 +15,8 @@ The name ends with the user's id. Root uses the records of the directory's owner
 
 ## Cost
 
-After a change of the owner, or an upgrade from format 4, the host has no record until the next commit.
+After an upgrade from format 4, the host has no record until the next commit. A change of the owner had that effect too, until
+[disk-54](disk-54-restore-changes-the-owner.md).
 
 ## Test
 

@@ -13,12 +13,14 @@ from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.runtime import witness
+from tallynet.runtime.commit_counter import CommitRecord, write_commit_record
 from tallynet.runtime.state_directory import open_storage
 from tests.runtime.databases import OWNER, ROWS, open_database, write_batch
 from tests.runtime.support import run_async
 from tests.runtime.test_mixed_files import STORED_OWNER, STORED_PEER_PATH
 
 SERVER = Member(OWNER.peer, bytes(32), "127.0.0.1", 1)
+PRIVATE_KEY = bytes(range(32))
 
 
 @pytest.fixture
@@ -33,7 +35,7 @@ def peer_path(tmp_path, monkeypatch):
 async def run_process(peer_path, commit_count=1):
     """Return the origin that the process finds."""
     with open_database(peer_path / "state") as storage:
-        storage.attach_witness(SERVER)
+        storage.attach_witness(SERVER, PRIVATE_KEY)
         for _ in range(commit_count):
             await write_batch(storage, WriteBatch(ROWS, {}))
     return storage.origin
@@ -88,6 +90,34 @@ async def test_records_survive_starts_as_root_and_as_the_owner(
     assert await run_process(peer_path) is DiskOrigin.RESTORED
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("user_ids", [(1000, 1000, 0), (0, 0, 1000), (0, 1000, 0), (1, 1, 2)])
+@run_async
+async def test_restore_is_detected_under_another_owner(peer_path, user_ids):
+    os.chown(peer_path, user_ids[0], -1)
+    await run_process(peer_path)
+    backup_path = shutil.copytree(peer_path, peer_path.with_name("backup"))
+    os.chown(peer_path, user_ids[1], -1)
+    await run_process(peer_path, commit_count=3)
+    shutil.rmtree(peer_path)
+    os.chown(shutil.copytree(backup_path, peer_path), user_ids[2], -1)
+    assert await run_process(peer_path) is DiskOrigin.RESTORED
+    assert await run_process(peer_path) is DiskOrigin.CURRENT
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@run_async
+async def test_record_that_another_user_has_forged_is_ignored(peer_path):
+    await run_process(peer_path)
+    (path,) = witness.HOST_DIRECTORY.iterdir()
+    os.mkfifo(f"{path}1")
+    descriptor = os.open(shutil.copy(path, f"{str(path)[:-1]}1000"), os.O_RDWR)
+    os.fchown(descriptor, 1000, -1)
+    write_commit_record(descriptor, CommitRecord(commit_count=99))
+    os.close(descriptor)
+    assert await run_process(peer_path) is DiskOrigin.CURRENT
+
+
 @run_async
 async def test_chmod_makes_no_copy(peer_path):
     await run_process(peer_path, commit_count=3)
@@ -102,7 +132,7 @@ async def test_start_on_an_empty_disk_does_not_hide_a_later_restore(peer_path):
         if has_backup:
             shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
         with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(SERVER)
+            storage.attach_witness(SERVER, PRIVATE_KEY)
             await write_batch(storage, WriteBatch({Key(Table.VOTE, 1): b"vote"}, {}))
         shutil.rmtree(peer_path / "state")
     assert storage.origin is DiskOrigin.RESTORED
@@ -114,7 +144,7 @@ async def test_backup_of_an_earlier_release_is_a_restore(peer_path, restored_nam
     shutil.copytree(STORED_PEER_PATH / "state", peer_path / "state")
     for expected_origin in (DiskOrigin.UNVERIFIED, DiskOrigin.RESTORED):
         with contextlib.closing(open_storage(peer_path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(SERVER)
+            storage.attach_witness(SERVER, PRIVATE_KEY)
             await write_batch(storage, WriteBatch(ROWS, {}))
         assert storage.origin is expected_origin
         shutil.rmtree(peer_path / restored_name)
@@ -127,7 +157,7 @@ async def test_backup_of_an_earlier_release_is_a_restore_on_another_host(peer_pa
     for path in (peer_path, peer_path.with_name("replacement")):
         shutil.copytree(STORED_PEER_PATH / "state", path / "state")
         with contextlib.closing(open_storage(path / "state", STORED_OWNER)) as storage:
-            storage.attach_witness(SERVER)
+            storage.attach_witness(SERVER, PRIVATE_KEY)
             await write_batch(storage, WriteBatch(ROWS, {}))
     assert storage.origin is DiskOrigin.RESTORED
 

@@ -80,7 +80,7 @@ def _open_witnessed_storage(directory: PeerDirectory, owner: Owner, commit_count
     with contextlib.ExitStack() as resources:
         storage = open_storage(directory.state_path, owner, commit_count)
         resources.callback(storage.close)
-        storage.attach_witness(directory.config.member)
+        storage.attach_witness(directory.config.member, directory.private_key)
         resources.pop_all()
     if storage.origin is DiskOrigin.COPIED:
         log_info("directory_copied")

@@ -91,10 +91,10 @@ class Storage:
         """Wait for a running commit, then close the database."""
         self._resources.close()
 
-    def attach_witness(self, member: Member) -> None:
+    def attach_witness(self, member: Member, private_key: bytes) -> None:
         """Determine `origin`, and record each later commit outside `state/` too."""
         with translate_errors(self._path):
-            witness = self._witness = Witness(self._path.parent, self._owner, member)
+            witness = self._witness = Witness(self._path.parent, self._owner, member, private_key)
             self._witness_resources.callback(witness.close)
             self.origin = witness.classify_database(self._first_header, self._decided_height)
             self._witnessed_count = witness.read_commit_count()

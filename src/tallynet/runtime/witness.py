@@ -4,7 +4,8 @@
 - An acceptor's *boot record*, in memory, has the same count. It is the only proof that the disk is
   current, since no rollback of a volume changes it.
 - A server's *host record* has that count too. Both reveal a peer directory or a volume that is
-  restored to the same path on the same host, this one also after a reboot.
+  restored to the same path on the same host, this one also after a reboot. Each user has records
+  of its own, and reads those of the others, because a restore can change the directory's owner.
 - The header row has a *stamp* of file metadata that no copy keeps. It reveals a copied directory,
   but not whether that was moved or restored.
 
@@ -14,9 +15,11 @@ The counts are written after their commit and before the peer acts on it. They a
 import contextlib
 import errno
 import hashlib
+import hmac
 import os
 import struct
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,7 +32,7 @@ from tallynet.runtime.commit_counter import (
     write_commit_record,
 )
 from tallynet.runtime.database import Header, Owner
-from tallynet.runtime.files import PRIVATE_FILE_MODE, sync_directory, write_new_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, sync_directory, write_new_file
 
 WITNESS_NAME = "commits"
 STAMP_NAME = "stamp"  # in `state/`; it is never written, so its ctime stays until it is copied
@@ -39,6 +42,8 @@ HOST_DIRECTORY = Path("/var/tmp")
 # if the record outlives its boot, as in a resumed snapshot of the machine once its clock is set.
 _BOOT_TIME = struct.Struct("<d")
 MAX_BOOT_TIME_CHANGE_SECONDS = 2.0
+# An HMAC follows, which proves that the record's user has had the peer's private key.
+_PROOF_OFFSET = RECORD_BYTES + _BOOT_TIME.size
 _FIRST_WITNESSED_FORMAT_VERSION = 4
 
 
@@ -50,8 +55,12 @@ class _Stamp(NamedTuple):
 
 def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
     """A copy of the directory under another path, or of another user, has another record."""
+    return directory / f"{_compute_record_prefix(peer_path, owner)}{_get_user_id(peer_path)}"
+
+
+def _compute_record_prefix(peer_path: Path, owner: Owner) -> str:
     name = hashlib.sha256(repr((tuple(owner), os.fsencode(peer_path.resolve()))).encode())
-    return directory / f"tallynet-{name.hexdigest()[:32]}-{_get_user_id(peer_path)}"
+    return f"tallynet-{name.hexdigest()[:32]}-"
 
 
 def _get_user_id(peer_path: Path) -> int:
@@ -68,7 +77,7 @@ def create_boot_record(peer_path: Path, owner: Owner) -> None:
 
 
 class Witness:
-    def __init__(self, state_path: Path, owner: Owner, member: Member) -> None:
+    def __init__(self, state_path: Path, owner: Owner, member: Member, private_key: bytes) -> None:
         peer_path, stamp_path = state_path.parent, state_path / STAMP_NAME
         with contextlib.suppress(FileExistsError):
             write_new_file(stamp_path, b"")
@@ -88,7 +97,15 @@ class Witness:
             inode = 0 if self._durable is None else os.fstat(self._durable).st_ino
             status = stamp_path.stat()
             self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode}"
-            records = map(_read_record, (self._durable, *self._external))
+            prefix = _compute_record_prefix(peer_path, owner)
+            records = [*map(_read_record, (self._durable, *self._external))]
+            if not member.is_intermittent:
+                records += _read_proven_records(prefix, private_key)
+            for descriptor in self._external:
+                proof = _compute_proof(descriptor, prefix, private_key)
+                with contextlib.suppress(OSError):  # its file system is full
+                    os.pwrite(descriptor, proof, _PROOF_OFFSET)
+            self._commit_count = max(record.commit_count for record in records)
             self._decided_height = max(record.decided_height for record in records)
             self._resources = resources.pop_all()
 
@@ -96,7 +113,8 @@ class Witness:
         self._resources.close()
 
     def read_commit_count(self) -> int:
-        return max(_read_record(item).commit_count for item in (self._durable, *self._external))
+        """Return the highest count that a record had at the start."""
+        return self._commit_count
 
     def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
         durable, volatile = _read_record(self._durable), _read_record(self._volatile)
@@ -147,6 +165,22 @@ def _read_record(descriptor: int | None) -> CommitRecord:
     return CommitRecord() if descriptor is None else read_commit_record(descriptor)
 
 
+def _compute_proof(descriptor: int, prefix: str, private_key: bytes) -> bytes:
+    return hmac.digest(private_key, f"{prefix}{os.fstat(descriptor).st_uid}".encode(), "sha256")
+
+
+def _read_proven_records(prefix: str, private_key: bytes) -> Iterator[CommitRecord]:
+    """Yield the records of all users. Anyone can create such a name, also for a FIFO."""
+    for directory in (BOOT_DIRECTORY, HOST_DIRECTORY):
+        for path in directory.glob(f"{prefix}*"):
+            with contextlib.suppress(OSError), contextlib.ExitStack() as resources:
+                descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+                resources.callback(os.close, descriptor)
+                proof = _compute_proof(descriptor, prefix, private_key)
+                if hmac.compare_digest(os.pread(descriptor, len(proof), _PROOF_OFFSET), proof):
+                    yield read_commit_record(descriptor)
+
+
 def _write_external_record(descriptor: int, record: CommitRecord) -> None:
     write_commit_record(descriptor, record)
     os.pwrite(descriptor, _BOOT_TIME.pack(_read_boot_time()), RECORD_BYTES)
@@ -183,8 +217,9 @@ def _open_record(directory: Path, peer_path: Path, owner: Owner) -> int | None:
         # In a sticky directory, even root may not open another user's file with `O_CREAT`.
         with (
             contextlib.suppress(FileExistsError),
-            open(os.open(path, os.O_CREAT | os.O_EXCL, PRIVATE_FILE_MODE)) as file,
+            open(os.open(path, os.O_CREAT | os.O_EXCL, PUBLIC_FILE_MODE)) as file,
         ):
+            os.fchmod(file.fileno(), PUBLIC_FILE_MODE)  # regardless of the umask
             os.fchown(file.fileno(), user_id, -1)
         descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW)
     except OSError:
