@@ -21,6 +21,7 @@ from tallynet.cluster.manifest import OPERATOR_KEY_NAME
 from tallynet.cluster.signer import open_signer
 from tallynet.errors import OperatorError
 from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.runtime.api.remedies import append_fault
 from tallynet.runtime.documents import read_document, write_document
 
 directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
@@ -106,10 +107,11 @@ def submit_orders(peer_directory: Path, orders_path: Path, timeout: float) -> No
     client.submit_key_orders(orders)
     status = wait_for_status(client, lambda status: status.key_sequence >= sequence, timeout)
     if status.key_sequence < sequence:
-        raise OperatorError(
-            f"no decision has applied the orders after {timeout:g} s: "
-            f"{status.progress.reason}. The peer repeats them until it stops"
+        message = (
+            f"no decision has applied the orders after {timeout:g} s; "
+            "the peer repeats them until it stops"
         )
+        raise OperatorError(append_fault(message, status))
     client.submit_key_orders(orders)  # fails if another order has overtaken these
     click.echo(f"The network has applied {_describe_order(orders[-1])}.")
     for order in orders[:-1]:

@@ -14,8 +14,9 @@ from tallynet.cli.options import (
     ROUND_NUMBER,
     SECONDS,
 )
-from tallynet.client import Client, load_vote
+from tallynet.client import Client, VotePendingError, load_vote
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
+from tallynet.runtime.api.remedies import append_fault
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
@@ -49,8 +50,11 @@ def submit_vote(
     task_digest: str | None,
 ) -> None:
     """Submit one class index per probe, and print the acknowledgement as JSON."""
-    client = Client.from_peer_directory(peer_directory)
-    acknowledgement = client.submit_vote(round_number, load_vote(vote_path), timeout, task_digest)
+    client, vote = Client.from_peer_directory(peer_directory), load_vote(vote_path)
+    try:
+        acknowledgement = client.submit_vote(round_number, vote, timeout, task_digest)
+    except VotePendingError as error:
+        raise VotePendingError(append_fault(str(error), client.get_status())) from error
     click.echo(encode_document(acknowledgement), nl=False)
 
 

@@ -14,6 +14,7 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.services.membership.removal_policy import collect_confirmed_indices
 from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry, MemberList, PeerStatus
+from tallynet.runtime.api.remedies import append_fault
 
 POLL_SECONDS = 0.1
 
@@ -168,11 +169,12 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
         )
     # These two states describe the chain's earlier removals if the peer no longer has the batch.
     if pending is None or (pending.state in ("accepted", "blocked") and not progress.is_recorded):
-        raise OperatorError(
+        message = (
             f"{subject} has not taken effect, and peer {status.peer} has dropped it: the operator "
             "key was rotated, the peer has restarted, or 10 minutes have passed. Submit it again; "
             "after a rotation, sign it again first"
         )
+        raise OperatorError(append_fault(message, status))
     if pending.state == "blocked":
         raise OperatorError(f"{subject} is recorded, but cannot take effect: {pending.reason}")
     if pending.state == "refused":
@@ -181,8 +183,9 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
             "for 10 minutes; see pending_removals in its status"
         )
     if is_expired:
-        raise OperatorError(
+        message = (
             f"{subject} has no result within the timeout: {pending.reason}. The batch can still "
             "take effect, and another batch does not withdraw it; see pending_removals in the "
             f"status of peer {status.peer}"
         )
+        raise OperatorError(append_fault(message, status))

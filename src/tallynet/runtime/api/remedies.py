@@ -35,6 +35,13 @@ def explain_status(status: Status) -> str:
     return f"{status.progress.reason}. {REMEDIES.get(status.cause, '')}".rstrip()
 
 
+def append_fault(message: str, status: Status) -> str:
+    """Return the error `message`, followed by the cause and its remedy unless that is healthy."""
+    if status.cause in HEALTHY_CAUSES:
+        return message
+    return f"{message}. Peer {status.peer} reports {status.cause}: {explain_status(status)}"
+
+
 def describe_wait(status: PeerStatus, unix_time: float) -> str:
     """Return a sentence on how long an open round still waits for votes, or "" if it is unknown."""
     progress = status.progress

@@ -30,7 +30,7 @@ from tallynet.runtime.api.parameters import (
     parse_row_range,
     parse_timeout,
 )
-from tallynet.runtime.api.remedies import REMEDIES, explain_status
+from tallynet.runtime.api.remedies import REMEDIES, append_fault, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import run_in_thread
@@ -170,7 +170,7 @@ class Routes:
         )
         if labels is None:
             message = f"the labels of round {round_number} are being fetched from other peers"
-            raise ApiError(503, "catching_up", message)
+            raise ApiError(503, "catching_up", append_fault(message, self._driver.get_status()))
         return labels
 
     async def get_tally(self, request: Request) -> Response:
@@ -202,7 +202,7 @@ class Routes:
             message = (
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
-            raise ApiError(503, "unavailable", message)
+            raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
         body = await self._npz_encoder.encode_tally((round_number, start, stop), *tallies)
         return Response(body, BINARY_TYPE)
 

@@ -1,0 +1,28 @@
+"""A command that times out through a ready peer names the missing quorum and its remedy."""
+
+import numpy as np
+
+from tallynet.cluster.processes import stop_cluster
+from tallynet.runtime.api.remedies import REMEDIES
+from tests.cluster.support import generate_vote, run_command, wait_until
+
+
+def test_commands_that_time_out_name_the_missing_quorum(create_running_cluster, tmp_path):
+    cluster = create_running_cluster(3)
+    client = cluster.peers[0].create_client()
+    directory = cluster.get_peer_directory(cluster.peers[0])
+    removals_path, orders_path = tmp_path / "removals.json", tmp_path / "orders.json"
+    run_command("membership", "revoke", cluster.directory, 2, "--output", removals_path)
+    run_command("keys", "rotate", cluster.directory, "--output", orders_path)
+    np.save(vote_path := tmp_path / "vote.npy", generate_vote(1, 0))
+    stop_cluster(cluster.select_peers([1, 2]))
+    wait_until(lambda: client.get_status().cause == "no_quorum")
+
+    for command in (
+        ("membership", "submit", directory, removals_path),
+        ("keys", "submit", directory, orders_path),
+        ("round", "vote", directory, 1, vote_path),
+    ):
+        output = run_command(*command, "--timeout=0.1", exit_code=1)
+        assert "Peer 0 reports no_quorum: 1 peer is reachable; a decision needs 2" in output
+        assert REMEDIES["no_quorum"] in output
