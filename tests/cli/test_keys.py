@@ -80,7 +80,8 @@ def test_example_enrolls_devices_that_outlast_their_key(create_running_cluster, 
     run_command("membership", "install", "late", "certificates.json")
     start_cluster(load_cluster(Path("late")), wait_until_ready=False)
     log_paths = [cluster.get_log_path(peer) for peer in cluster.peers]
-    wait_until(lambda: any("not that of peer 4" in path.read_text() for path in log_paths))
+    wait_until(lambda: any("is rotated or revoked" in path.read_text() for path in log_paths))
+    wait_until(lambda: Client.from_peer_directory("late").get_status().cause == "void_certificate")
     peer_option = ("--peer", cluster.get_peer_directory(cluster.peers[0]))
     assert "is revoked" in sign_device("enroller", "late", *peer_option, exit_code=1)
 

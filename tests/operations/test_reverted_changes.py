@@ -1,12 +1,13 @@
-"""Key orders and removals that only the chain that a recovery abandons has."""
+"""Key orders, joins and removals that only the chain that a recovery abandons has."""
 
 import shutil
 
 import pytest
 
 from tallynet.cluster.ledger import read_ledger
+from tallynet.embedding import EmbeddedPeer
 from tests.cli.test_membership import create_request
-from tests.cluster.support import run_command
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 from tests.operations.test_restores import Network, back_up_peers, restore_path
 
 SERVERS = range(3)
@@ -80,3 +81,28 @@ def test_recovery_repeats_or_names_a_reverted_removal(network, tmp_path, is_merg
 
     assert network.clients[0].get_members().removed == [3] * is_merged
     assert ("the removal of peer 3 is signed, but is in no decision" in output) != is_merged
+
+
+def sign_and_install_certificate(network, request_path):
+    path = request_path.with_name("certificates.json")
+    run_command("membership", "sign", network.directory, request_path, "--output", path)
+    run_command("membership", "install", request_path.parent, path)
+
+
+def test_reverted_join_with_a_rotated_key_has_a_working_remedy(network, tmp_path, free_ports):
+    request_path = create_request(phone_path := tmp_path / "phone", free_ports[0], "--intermittent")
+    sign_and_install_certificate(network, request_path)
+    with EmbeddedPeer(phone_path) as phone:
+        phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
+    submit_change(network, tmp_path, "keys", "rotate")
+    restore_and_recover(network, tmp_path)
+
+    with EmbeddedPeer(phone_path) as phone:
+        wait_until(lambda: phone.client.get_status().cause == "void_certificate")
+        assert "`tallynet membership sign` and `install`" in phone.client.get_status().remedy
+
+    sign_and_install_certificate(network, request_path)
+    (phone_path / "state").rename(tmp_path / "old-state")
+    with EmbeddedPeer(phone_path) as phone:
+        assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == len(SERVERS) + 1
+        assert phone.client.get_labels(1, HANG_TIMEOUT_SECONDS)[0] == 1

@@ -21,6 +21,7 @@ from tallynet.cluster.processes import (
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.remedies import explain_status
+from tallynet.runtime.handshake import EXCLUSION_REASONS
 from tallynet.runtime.signals import defer_interruption, interrupt_on_termination
 
 START_TIMEOUT_SECONDS = 600.0
@@ -127,7 +128,7 @@ def _wait_for_peers(
                 elif status.cause == "removed":
                     awaited_peers.discard(peer)
                     removed_peers.add(peer)
-                elif status.cause in ("duplicate_key", "duplicate_index"):  # waiting cannot help
+                elif status.cause in EXCLUSION_REASONS:  # waiting cannot help
                     raise OperatorError(f"peer {peer.index}: {explain_status(status)}")
                 else:
                     explanation = f"Peer {peer.index} reports: {explain_status(status)} "

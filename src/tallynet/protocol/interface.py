@@ -94,6 +94,7 @@ Cause = Literal[
     "removed",
     "duplicate_key",
     "duplicate_index",
+    "void_certificate",  # its signing key is rotated or revoked, and the chain lacks its join
     "diverged",  # the peers around this one have another chain of decisions
     "not_registered",
     "isolated",

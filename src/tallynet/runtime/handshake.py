@@ -22,12 +22,14 @@ _PREAMBLE = struct.Struct(">4sH8sII")
 PREAMBLE_BYTES = _PREAMBLE.size
 _MAGIC = b"TALY"
 
-Exclusion = Literal["removed", "duplicate_key", "duplicate_index"]
-# The last two are also the refusals on the wire. A removal needs the operator's signature instead.
+Exclusion = Literal["removed", "duplicate_key", "duplicate_index", "void_certificate"]
+# The last three are also the refusals on the wire. A removal needs the operator's signature.
 EXCLUSION_REASONS: dict[Exclusion, str] = {
     "removed": "this peer was removed from the network",
     "duplicate_key": "another process runs with the same key",
     "duplicate_index": "this index was issued twice, and the network has registered the other key",
+    "void_certificate": "the network has not registered this peer, or a recovery has reverted its "
+    "join, and the key that signed its certificate is rotated or revoked",
 }
 
 
@@ -142,7 +144,11 @@ class Authenticator:
         peer, membership = request.peer, self.get_membership()
         member = membership.members.get(peer)
         is_registered_key = member is not None and member.public_key == public_key
-        if not (is_registered_key or self._is_enrolled(request, public_key)):
+        # A removed peer learns of its removal even if the key that enrolled it has been revoked.
+        keyring = self._first_keyring if peer in membership.removed else self._get_keyring()
+        if not (is_registered_key or self._is_enrolled(request, public_key, keyring)):
+            if self._is_enrolled(request, public_key, self._first_keyring):
+                return EXCLUSION_REASONS["void_certificate"]
             return f"the key is not that of peer {peer}"
         if peer == self.member.index:
             return f"both sides are peer {peer}"
@@ -181,7 +187,7 @@ class Authenticator:
             and any(keyring.is_authorized(refusal) for keyring in keyrings)
         ):
             raise ExcludedError(message_text, "removed")
-        for exclusion in ("duplicate_key", "duplicate_index"):
+        for exclusion in ("duplicate_key", "duplicate_index", "void_certificate"):
             if refusal == EXCLUSION_REASONS[exclusion]:
                 raise ExcludedError(message_text, exclusion)
         raise WireError(message_text)
@@ -192,13 +198,10 @@ class Authenticator:
         noise.noise_protocol.keypairs["s"] = self._key_pair
         return noise
 
-    def _is_enrolled(self, request: Request, public_key: bytes) -> bool:
+    def _is_enrolled(self, request: Request, public_key: bytes, keyring: Keyring) -> bool:
         if isinstance(identity := request.identity, int):
             members = self._first_members
             return 0 <= identity < len(members) and members[identity].public_key == public_key
-        # A removed peer learns of its removal even if the key that enrolled it has been revoked.
-        is_removed = identity.index in self.get_membership().removed
-        keyring = self._first_keyring if is_removed else self._get_keyring()
         return (
             identity.public_key == public_key
             and keyring.find_proof(identity, request.key_orders) is not None

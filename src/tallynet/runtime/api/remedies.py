@@ -16,7 +16,10 @@ REMEDIES: Mapping[Cause, str] = {
     "duplicate_key": "Stop the other copy, and restart this one. Each device needs its own key.",
     "duplicate_index": "Stop this peer, and make a new membership request. Do not revoke its "
     "index, which belongs to the other device.",
-    "not_registered": "Keep it running. A quorum must be online, and accept its signing key.",
+    "void_certificate": "Stop this peer, repeat `tallynet membership sign` and `install` for its "
+    "request, move its state directory away, and start it again.",
+    "not_registered": "Keep it running; a quorum must be online. If this lasts, run `tallynet keys "
+    "submit` for its signing key or, if the ledger lacks that key, make a new membership request.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
     "no_quorum": "Start or reconnect the missing peers. If their data is gone for good, see "
     "`tallynet cluster recover`.",
