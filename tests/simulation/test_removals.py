@@ -9,6 +9,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.protocol.records.decision import decode_proposal
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.services.membership.removal_policy import RemovalPlan, RemovalPolicy
 from tallynet.runtime.keys import generate_operator_key
@@ -379,13 +380,40 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="min-51: no poll shows that an intermittent peer runs")
-def test_running_phone_is_removed_without_a_confirmation():
+def test_minority_does_not_remove_phones_that_ran_until_the_partition():
+    """The partition begins before a proposal of the removals reaches any peer, or after 60 s."""
+    members = [build_member(index, is_intermittent=index >= 3) for index in range(15)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(15))
+
+    def partition_at_proposal(_process, _recipient, frame):
+        for request in (getattr(message, "request", None) for message in frame):
+            if type(request) is Accept and decode_proposal(*request.entries).decision.removals:
+                simulation.cut_off_peers(range(3))
+
+    simulation.hooks.on_send.append(partition_at_proposal)
+    submit_removals(simulation, 0, range(3, 15))
+    simulation.scheduler.advance_time(60)
+    simulation.hooks.on_send.remove(partition_at_proposal)
+    simulation.cut_off_peers(range(3))
+    submit_votes(simulation, range(3))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    assert (simulation.last_final_round, len(simulation.registered)) == (1, 15)
+    assert get_status(simulation, 0).pending_removals.state == "refused"
+
+
+def test_refused_removal_of_a_running_phone_names_a_working_remedy():
+    """Without peer 3, the votes of 2 of these 4 peers make a round final."""
     members = [build_member(index, is_intermittent=index > 0) for index in range(4)]
     simulation = start_network(members, FIXED_RATES)
     run_round(simulation, range(4))
     submit_removals(simulation, 0, [3])
+    reason = wait_for_state(simulation, 0, "refused")
+    assert "even while it runs" in reason
+    assert "--confirm-loss" in reason
 
+    submit_removals(simulation, 0, [3], is_loss_confirmed=True)
     wait_for_removal(simulation, [3])
 
 

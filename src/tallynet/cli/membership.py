@@ -105,7 +105,7 @@ def install_membership(peer_directory: Path, certificates_path: Path) -> None:
     "--confirm-loss",
     "is_loss_confirmed",
     is_flag=True,
-    help="State that these peers are gone for good. Each that does not answer is removed at once, "
+    help="Accept the loss of these peers. Each, except a server that answers, is removed at once, "
     "with any labels and votes that only it has. Use it after `submit` has named what is at stake.",
 )
 @peer_option

@@ -246,8 +246,9 @@ class RemovalPolicy:
             return ""
         return (
             f"without {format_count(len(silent) + earlier_count, 'peer')} that may only be cut "
-            f"off, the votes of {quorum:,} of {total_count:,} peers would make a round final. If "
-            f"they are gone for good, sign their removal with {CONFIRMATION_COMMAND}"
+            f"off, the votes of {quorum:,} of {total_count:,} peers would make a round final. An "
+            "intermittent peer counts as such even while it runs. If this is not the smaller side "
+            f"of a partition, sign the removal with {CONFIRMATION_COMMAND}"
         )
 
     @cached_property
