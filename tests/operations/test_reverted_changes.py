@@ -6,6 +6,7 @@ import pytest
 
 from tallynet.cluster.ledger import read_ledger
 from tallynet.embedding import EmbeddedPeer
+from tallynet.runtime.limits import TransportLimits
 from tests.cli.test_membership import create_request
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, run_command, wait_until
 from tests.operations.test_restores import Network, back_up_peers, restore_path
@@ -89,7 +90,9 @@ def sign_and_install_certificate(network, request_path):
     run_command("membership", "install", request_path.parent, path)
 
 
-def test_reverted_join_with_a_rotated_key_has_a_working_remedy(network, tmp_path, free_ports):
+def test_reverted_join_with_a_rotated_key_has_a_working_remedy(
+    network, tmp_path, free_ports, monkeypatch
+):
     request_path = create_request(phone_path := tmp_path / "phone", free_ports[0], "--intermittent")
     sign_and_install_certificate(network, request_path)
     with EmbeddedPeer(phone_path) as phone:
@@ -97,6 +100,9 @@ def test_reverted_join_with_a_rotated_key_has_a_working_remedy(network, tmp_path
     submit_change(network, tmp_path, "keys", "rotate")
     restore_and_recover(network, tmp_path)
 
+    # A duplicate exits after this delay. This peer must keep serving its status.
+    limits = TransportLimits(excluded_dial_delay_seconds=0)
+    monkeypatch.setattr("tallynet.runtime.driver.TransportLimits", lambda: limits)
     with EmbeddedPeer(phone_path) as phone:
         wait_until(lambda: phone.client.get_status().cause == "void_certificate")
         assert "`tallynet membership sign` and `install`" in phone.client.get_status().remedy

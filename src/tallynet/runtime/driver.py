@@ -266,6 +266,8 @@ class Driver(PeerDriver):
             return
         log_warning(exclusion, reason=EXCLUSION_REASONS[exclusion])
         transport.suspend_traffic()
+        if exclusion == "void_certificate":  # a restart cannot help, so it keeps serving its status
+            return
         # The other process may be gone by then. This one lacks its promises, so it must restart.
         self._loop.call_later(transport.limits.excluded_dial_delay_seconds, self.stop)
 
