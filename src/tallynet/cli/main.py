@@ -8,7 +8,7 @@ import click
 
 from tallynet.errors import OperatorError
 from tallynet.runtime.process import optimize_imports
-from tallynet.runtime.signals import interrupt_on_termination
+from tallynet.runtime.signals import interrupt_until_exit
 
 SUBCOMMANDS = {
     "audit": "tallynet.cli.audit:verify_round",
@@ -41,7 +41,7 @@ class LazyGroup(click.Group):
     def invoke(self, ctx: click.Context) -> object:
         """Print an expected failure as one message, without a traceback, and exit with 1."""
         try:
-            with interrupt_on_termination():
+            with interrupt_until_exit():
                 return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click exits silently if the reader of the standard output has exited

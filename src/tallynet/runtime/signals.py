@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
 
+REPEAT_INTERVAL_SECONDS = 0.5
 _SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _received_signals: list[int] = []  # since the last call of `interrupt_on_termination`
 
@@ -21,6 +22,31 @@ def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
     return _replace_handlers(
         _raise_interrupt, lambda handler: handler not in (signal.SIG_IGN, None)
     )
+
+
+@contextlib.contextmanager
+def interrupt_until_exit() -> Iterator[None]:
+    """Like `interrupt_on_termination`, but repeat a signal, since its exception can be discarded.
+
+    It is for blocks that never continue after a KeyboardInterrupt on purpose.
+    """
+    has_exited, thread_id = threading.Event(), threading.get_ident()
+
+    def repeat_signal(signal_number: int) -> None:
+        while not has_exited.wait(REPEAT_INTERVAL_SECONDS):
+            if signal.getsignal(signal_number) in (handle_signal, _raise_interrupt):
+                signal.pthread_kill(thread_id, signal_number)
+
+    def handle_signal(signal_number: int, frame: FrameType | None) -> None:
+        if not was_interrupted():
+            threading.Thread(target=repeat_signal, args=[signal_number], daemon=True).start()
+        _raise_interrupt(signal_number, frame)
+
+    with interrupt_on_termination(), _replace_handlers(handle_signal, callable):
+        try:
+            yield
+        finally:
+            has_exited.set()
 
 
 def was_interrupted() -> bool:

@@ -1,0 +1,32 @@
+import subprocess
+import sys
+
+import pytest
+
+from tests.cluster.support import HANG_TIMEOUT_SECONDS
+
+PROGRAM = """
+import contextlib, signal, threading, time, weakref
+from tallynet.runtime.signals import REPEAT_INTERVAL_SECONDS, interrupt_until_exit
+
+with contextlib.suppress(KeyboardInterrupt), interrupt_until_exit():
+    try:
+        {statement}
+        threading.Event().wait({timeout})
+        print("ignored")
+    finally:
+        time.sleep(2.5 * REPEAT_INTERVAL_SECONDS)
+        print("cleaned up")
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "weakref.finalize(set(), signal.raise_signal, signal.SIGTERM)",
+        "with contextlib.suppress(BaseException): signal.raise_signal(signal.SIGTERM)",
+    ],
+)
+def test_signal_whose_exception_is_discarded_ends_the_command_after_its_cleanup(statement):
+    program = PROGRAM.format(statement=statement, timeout=HANG_TIMEOUT_SECONDS)
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "cleaned up\n"
