@@ -18,12 +18,16 @@ servers was rejected too, since an old count could then circulate for ever.
 In 240 simulated networks with random lasting cuts outside a connected quorum, some of its idle peers reported `no_quorum` in 85 before the
 fix, and in 6 after it.
 
-**Left.** A peer below a partly connected server can still miss the quorum, since a backup asks for no copies. During a round, a peer also shows the report of a partly
-connected proposer, in 6 of 120 such networks. That report is the faster sign of a true outage, so it was not dropped. Only the status is wrong.
+During a round, a peer also showed the report of a partly connected proposer, in 6 of 120 such networks. Now only the heartbeats' count decides
+whether too few peers are reachable, and the `reason` names a proposer that counts fewer. On real processes, a voter reported `no_quorum` in 56
+of 90 samples before this change, and in none after it. The report had been kept as the faster sign of a true outage. But in 12 simulated outages
+during a round, all peers showed `no_quorum` after 5 to 14 s with it, and after 5 to 19 s without it.
+
+**Left.** A peer below a partly connected server can still miss the quorum, since a backup asks for no copies. Only the status is wrong.
 
 **Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
 
-**Tests.** The tests of idle peers in `tests/simulation/test_split_cells.py`; one test of what is left is expected to fail.
+**Tests.** The tests in `tests/simulation/test_split_cells.py` of peers that report a quorum.
 
 Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
 `test_leader_redirects_no_fragment_while_the_first_holders_return` still fails if only their random draw is kept, so it depends on the random

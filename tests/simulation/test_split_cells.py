@@ -173,7 +173,6 @@ def test_vote_is_carried_from_a_holder_that_the_abort_omits_and_one_new_holder_r
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 
 
-@pytest.mark.xfail(strict=True, reason="hang-41: a partly connected proposer reports its own view")
 def test_voter_reports_the_quorum_that_a_partly_connected_proposer_denies():
     simulation, _, _ = start_fleet(3, 0, outbound_only_count=3)
     cut_links(simulation, [2], [0, 1, 5])

@@ -70,12 +70,9 @@ def diagnose_round(
         cause, reason = "no_quorum", heartbeats.quorum_reason
     elif report is None:
         reason = "the round is waiting for votes; no count has reached this peer"
-    elif (report.progress.reachable_count or decision_quorum) < decision_quorum or (
-        report.progress.reason.startswith(UNTRUSTED_QUORUM_PREFIX)
-    ):
-        return "no_quorum", report.progress
     else:
-        return ("deciding" if report.is_sealed else cause), report.progress
+        cause = "deciding" if report.is_sealed else cause
+        return _diagnose_report(report.progress, cause, reachable_count, decision_quorum)
     vote_count = 0 if report is None else report.progress.vote_count
     if attempt is not None and attempt.voter.admitted_id is not None:
         vote_count = max(1, vote_count)
@@ -89,3 +86,20 @@ def diagnose_round(
             confirmation_quorum=finality.required_count,
         )
     return cause, progress
+
+
+def _diagnose_report(
+    progress: Progress, default_cause: Cause, heartbeat_count: int | None, decision_quorum: int
+) -> tuple[Cause, Progress]:
+    """`heartbeat_count` is a quorum or unknown. A partly connected proposer counts too few."""
+    if progress.reason.startswith(UNTRUSTED_QUORUM_PREFIX):
+        return "no_quorum", progress
+    if (progress.reachable_count or decision_quorum) >= decision_quorum:
+        return default_cause, progress
+    if heartbeat_count is None:
+        return "no_quorum", progress
+    reason = (
+        f"the heartbeats count {heartbeat_count:,} peers, but a proposer counts only "
+        f"{progress.reachable_count:,}; some links are down, or peers have just failed"
+    )
+    return default_cause, replace(progress, reachable_count=heartbeat_count, reason=reason)
