@@ -5,7 +5,9 @@ import os
 
 import pytest
 
-from tallynet.runtime import transfer_monitor
+from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
+from tallynet.runtime import transfer_monitor, transport
+from tallynet.runtime.connection import TransferState
 from tests.runtime.support import (
     Proxy,
     create_network,
@@ -61,3 +63,53 @@ async def test_stopped_transfer_is_reported_only_beside_a_slow_one():
 
     await wait_until(lambda: {item.peer for item in sender.delays} == {1, 2})
     assert not sender.failures
+
+
+@run_async
+async def test_peer_with_many_links_reports_an_overload_by_small_frames(monkeypatch):
+    monkeypatch.setattr(transport, "MAX_UNMONITORED_LINK_COUNT", 0)
+    monkeypatch.setattr(transfer_monitor, "MIN_LATE_CONNECTION_COUNT", 1)
+    sender = await start_endpoint(network := create_network(2), 0)
+    await start_slow_receiver(network, sender, 1)
+
+    for _ in range(FRAME_BYTES // LARGE_FRAME_BYTES):
+        sender.transport.send_frame(1, bytes(LARGE_FRAME_BYTES))
+
+    await wait_until(lambda: 0 in {item.peer for item in sender.delays})
+
+
+class StubConnection:
+    """Has one byte in transit, which is acknowledged after `delay_check_count` checks."""
+
+    peer = 1
+
+    def __init__(self, delay_check_count):
+        self.remaining_check_count = delay_check_count
+
+    def read_transfer_state(self):
+        self.remaining_check_count -= 1
+        return TransferState(written_bytes=1, delivered_bytes=int(self.remaining_check_count < 0))
+
+    def extend_timeouts(self, is_extended):
+        pass
+
+
+@pytest.mark.parametrize(
+    ("timely_count", "late_count", "dead_count", "is_overloaded"),
+    [(10, 30, 0, True), (100, 10, 0, False), (0, 3, 100, False)],
+)
+@run_async
+async def test_neither_dead_peers_nor_a_slow_minority_are_an_overload(
+    timely_count, late_count, dead_count, is_overloaded
+):
+    delays = []
+    monitor = transfer_monitor.TransferMonitor(0, delays.append)
+    for delay_check_count in [2] * late_count + [100] * dead_count:
+        monitor.watch_connection(StubConnection(delay_check_count), starts_checks=True)
+
+    for _ in range(5):
+        for _ in range(timely_count):
+            monitor.watch_connection(StubConnection(0), starts_checks=True)
+        monitor._check_transfers()
+
+    assert (0 in {item.peer for item in delays}) == is_overloaded

@@ -1,20 +1,14 @@
 """Servers whose uplinks cannot carry the pings of their phones."""
 
-import pytest
-
 from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import FIXED_RATES, TIMEOUT_SECONDS, start_peers, submit_votes
 
 SERVER_COUNT, PEER_COUNT = 3, 280
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="hang-63: pings and repeated requests fill an uplink"
-)
 def test_servers_with_thin_uplinks_admit_the_small_votes_of_many_phones():
     peers = range(PEER_COUNT)
     members = [

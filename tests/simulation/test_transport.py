@@ -167,7 +167,7 @@ def test_large_frame_is_not_sent_while_its_copy_is_in_transit():
 
 def test_frame_is_divided_among_its_message_types():
     shares = Frame([Pong(0), Ping(0, padding=b"x"), Pong(0)], b"", 0).compute_type_shares()
-    assert shares == pytest.approx({"Pong": 18 / 28, "Ping": 10 / 28})
+    assert shares == pytest.approx({"Pong": 20 / 30, "Ping": 10 / 30})
 
 
 def test_idle_connections_above_the_limit_are_closed():

@@ -1,8 +1,8 @@
 """Measures how long transfers on slow links have lasted, so that timeouts can allow for them.
 
 Outbound, only TCP's acknowledgements show a delay. They are no sign of life, because the kernel of
-a paused process sends them too. The monitor has no timer while no large frame is in transit.
-See journal/hang-6-thin-links-collapse.md.
+a paused process sends them too. The monitor has no timer while no frame is in transit.
+See journal/hang-6-thin-links-collapse.md and journal/hang-63-pings-fill-a-thin-uplink.md.
 """
 
 import asyncio
@@ -19,10 +19,15 @@ MIN_DELAY_SECONDS = 1.0  # the fixed timeouts allow for a shorter transfer
 # of the backlogs has advanced within `CONGESTION_SECONDS`.
 CONGESTED_SHARE = 0.25
 CONGESTION_SECONDS = 5.0
+# With more connected peers than this, answers to their small requests can *overload* the uplink.
+MAX_UNMONITORED_LINK_COUNT = 32
+# It is overloaded if, in one interval, this many connections have late acknowledgements, and they
+# are `CONGESTED_SHARE` of those that have any. A dead peer has none, and so does not count.
+MIN_LATE_CONNECTION_COUNT = 4
 
 
 class SlowTransfer(NamedTuple):
-    peer: int
+    peer: int  # the own index for an overload of the own uplink
     seconds: float  # for which it has lasted
     is_inbound: bool  # then it is a sign of life
 
@@ -35,19 +40,21 @@ class _Transfer:
 
 
 class TransferMonitor:
-    def __init__(self, report_delay: Callable[[SlowTransfer], None]) -> None:
+    def __init__(self, own_index: int, report_delay: Callable[[SlowTransfer], None]) -> None:
+        self._own_index = own_index
         self._report_delay = report_delay
         self._transfers: dict[Connection, _Transfer] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._congestion_seconds = 0.0  # that remain
+        self._overload_seconds = 0.0  # for which it has lasted
 
     @property
     def is_congested(self) -> bool:
         return self._congestion_seconds > 0
 
-    def watch_connection(self, connection: Connection, is_large: bool) -> None:
-        """Note a dial or a frame in transit. Only a large frame starts the checks."""
-        if is_large:
+    def watch_connection(self, connection: Connection, starts_checks: bool) -> None:
+        """Note a dial or a frame in transit; without `starts_checks`, only while checks run."""
+        if starts_checks:
             self._schedule_check()
         if self._timer is not None and connection not in self._transfers:
             self._transfers[connection] = _Transfer(TransferState())
@@ -59,10 +66,13 @@ class TransferMonitor:
 
     def _check_transfers(self) -> None:
         transfers, self._transfers, self._timer = self._transfers, {}, None
-        advancing = set()
+        advancing, acknowledged_count, late_count = set(), 0, 0
         for connection, transfer in transfers.items():
             state = connection.read_transfer_state()
             self._check_reception(connection.peer, transfer, state)
+            if state.delivered_bytes > transfer.state.delivered_bytes:
+                acknowledged_count += 1
+                late_count += bool(transfer.send_seconds)
             if _check_transmission(transfer, state):
                 advancing.add(connection)
             transfer.state = state
@@ -70,7 +80,8 @@ class TransferMonitor:
                 self._transfers[connection] = transfer
         backlog_count = sum(bool(transfer.send_seconds) for transfer in transfers.values())
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
-        if advancing and backlog_count >= CONGESTED_SHARE * len(transfers):
+        is_overloaded = self._check_overload(late_count, acknowledged_count)
+        if is_overloaded or (advancing and backlog_count >= CONGESTED_SHARE * len(transfers)):
             self._congestion_seconds = CONGESTION_SECONDS
         for connection, transfer in transfers.items():
             is_slow = self.is_congested or connection in advancing
@@ -80,6 +91,16 @@ class TransferMonitor:
                 self._report_delay(SlowTransfer(connection.peer, transfer.send_seconds, False))
         if self._transfers or self.is_congested:
             self._schedule_check()
+
+    def _check_overload(self, late_count: int, acknowledged_count: int) -> bool:
+        if late_count < max(MIN_LATE_CONNECTION_COUNT, CONGESTED_SHARE * acknowledged_count):
+            if not self.is_congested:  # one interval can be an outlier
+                self._overload_seconds = 0.0
+            return False
+        seconds = max(MIN_DELAY_SECONDS, self._overload_seconds + CHECK_INTERVAL_SECONDS)
+        self._overload_seconds = seconds
+        self._report_delay(SlowTransfer(self._own_index, seconds, False))
+        return True
 
     def _check_reception(self, peer: int, transfer: _Transfer, state: TransferState) -> None:
         if not (state.is_receiving and transfer.state.is_receiving):

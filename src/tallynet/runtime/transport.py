@@ -31,7 +31,11 @@ from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
-from tallynet.runtime.transfer_monitor import SlowTransfer, TransferMonitor
+from tallynet.runtime.transfer_monitor import (
+    MAX_UNMONITORED_LINK_COUNT,
+    SlowTransfer,
+    TransferMonitor,
+)
 
 LISTEN_BACKLOG = 1_024
 _ID_BYTES = 4  # of each half of a link id
@@ -100,7 +104,7 @@ class Transport:
         self._report_failure = report_failure
         self._report_reconnection = report_reconnection
         self._report_activity = report_activity
-        self._transfers = TransferMonitor(report_delay)
+        self._transfers = TransferMonitor(authenticator.member.index, report_delay)
         self._contacts = {contact.index: contact for contact in contacts}
         self._links: dict[int, _Link] = {}
         is_dialable = authenticator.member.is_dialable
@@ -276,7 +280,7 @@ class Transport:
 
     def handle_partial_read(self, connection: Connection) -> None:
         if connection not in self._inbound_handshakes:
-            self._transfers.watch_connection(connection, is_large=True)
+            self._transfers.watch_connection(connection, starts_checks=True)
 
     def handle_exclusion(self, exclusion: Exclusion) -> None:
         self.exclusion = exclusion
@@ -307,7 +311,10 @@ class Transport:
 
     def _write_frame(self, connection: Connection, frame: bytes) -> None:
         connection.send_frame(frame)
-        self._transfers.watch_connection(connection, len(frame) > LARGE_FRAME_BYTES)
+        has_many_links = len(self._links) > MAX_UNMONITORED_LINK_COUNT
+        self._transfers.watch_connection(
+            connection, has_many_links or len(frame) > LARGE_FRAME_BYTES
+        )
 
     def _generate_link_id(self) -> bytes:
         return self._process_id + os.urandom(_ID_BYTES)

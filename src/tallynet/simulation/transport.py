@@ -9,7 +9,12 @@ from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.path_monitor import RECENT_ACKNOWLEDGEMENT_SECONDS, STALLED_TIMEOUT_COUNT
-from tallynet.runtime.transfer_monitor import CHECK_INTERVAL_SECONDS, MIN_DELAY_SECONDS
+from tallynet.runtime.transfer_monitor import (
+    CHECK_INTERVAL_SECONDS,
+    MAX_UNMONITORED_LINK_COUNT,
+    MIN_DELAY_SECONDS,
+    MIN_LATE_CONNECTION_COUNT,
+)
 from tallynet.simulation.frames import Frame
 from tallynet.simulation.link import HEADER_BYTES, MAX_PACKET_BYTES, Link
 from tallynet.simulation.node import Process
@@ -70,6 +75,7 @@ class Transport:
         self._max_link_count = LIMITS.link_count if is_dialable else LIMITS.outbound_only_link_count
         self._sockets: dict[int, _Socket] = {}
         self._is_eviction_scheduled = False
+        self._late_departures: dict[int, float] = {}  # by peer: when its last late frame leaves
 
     def reset_counters(self) -> None:
         self.link.reset_counters()
@@ -228,6 +234,8 @@ class Transport:
         packet_count = -(-payload_bytes // SEGMENT_BYTES)
         byte_count = payload_bytes + packet_count * HEADER_BYTES
         departure_time = link.send_packets(now, byte_count, packet_count)
+        if departure_time > now + MIN_DELAY_SECONDS:
+            self._record_late_frame(remote.index, departure_time)
         delay = link.delay + remote.link.delay
         if packet_count > 1:
             departure_time = self._apply_slow_start(socket, payload_bytes, departure_time)
@@ -278,6 +286,24 @@ class Transport:
                 process.add_event(
                     "delay", process.peer.handle_transfer_delay, peer, seconds, is_inbound
                 )
+
+    def _record_late_frame(self, peer: int, departure_time: float) -> None:
+        if not self._late_departures:
+            self._scheduler.call_later(MIN_DELAY_SECONDS, self._check_overload, MIN_DELAY_SECONDS)
+        self._late_departures[peer] = departure_time
+
+    def _check_overload(self, seconds: float) -> None:
+        """Report an overload that has lasted `seconds`, like `TransferMonitor`."""
+        now, process = self._scheduler.now, self.process
+        self._late_departures = {p: t for p, t in self._late_departures.items() if t > now}
+        has_many_links = len(self._sockets) > MAX_UNMONITORED_LINK_COUNT
+        if process and has_many_links and len(self._late_departures) >= MIN_LATE_CONNECTION_COUNT:
+            process.add_event(
+                "delay", process.peer.handle_transfer_delay, self.index, seconds, False
+            )
+            seconds += CHECK_INTERVAL_SECONDS
+        if self._late_departures:
+            self._scheduler.call_later(CHECK_INTERVAL_SECONDS, self._check_overload, seconds)
 
     def _report_record(self, socket: _Socket) -> None:
         process = socket.peer.process

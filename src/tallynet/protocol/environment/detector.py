@@ -76,7 +76,7 @@ class FailureDetector:
         self._get_height = get_height
         self._is_server = is_server
         self.suspected = NO_PEERS
-        self.delays = TransferDelays(self._clock, estimate_queue_seconds)
+        self.delays = TransferDelays(self._clock, self._index, estimate_queue_seconds)
         self._refusing = NO_PEERS
         self._watches: dict[int, _Watch] = {}
         self._overdue: set[int] = set()  # watched, and not suspected yet
@@ -174,6 +174,7 @@ class FailureDetector:
         watch, timeout = self._watches[peer], self.hedge_timeout_seconds
         if not watch.ping_count:
             interval = max(timeout / 2, PROBE_BACKOFF_SHARE * (self._clock.now - wait_start))
+            interval += self.delays.get_overload_delay(peer)
             ping_time = max(self._heard_times.get(peer, -math.inf) + interval, watch.resume_time)
             if not self._clock.check_deadline(ping_time):
                 return True
@@ -301,13 +302,16 @@ class FailureDetector:
             self.record_message(sender)
         request_id = None if ping.payload is None else ping.payload.request_id
         height, padding = self._get_height(), ping.padding and PADDING
-        self._outbox.send_message(sender, Pong(height, request_id, padding, not self._has_labels))
+        own_state = not self._has_labels, round(self.delays.own_overload_seconds)
+        self._outbox.send_message(sender, Pong(height, request_id, padding, *own_state))
 
     def handle_message(self, sender: int, message: Message) -> None:
         """Call it for each message, before the message's handler."""
         self._lagging.record_message(sender, message, self._has_labels)
         if type(message) is Pong and message.padding:
             self._path_checks.finish_check(sender)
+        if type(message) is Pong and message.overload_seconds:
+            self.delays.add_overload(sender, message.overload_seconds)
         if type(message) is not Ping:
             self.record_message(sender)
 
@@ -356,7 +360,7 @@ class FailureDetector:
             )
             if is_late and peer not in self.suspected:
                 self._suspect_peer(peer, Mark.PEER_SUSPECTED)
-            if now >= watch.ping_time:
+            if now >= watch.ping_time + self.delays.get_overload_delay(peer):
                 self._ping_watched_peer(peer, watch)
         if self._watches:
             self._clock.schedule_tick()
@@ -378,6 +382,7 @@ class FailureDetector:
             return
         watch = self._watches[peer]
         recent_seconds = timeout / 4 if is_reported else self._timing.ping_interval_seconds
+        recent_seconds += self.delays.get_overload_delay(peer)
         if not (watch.ping_count or self.was_heard_since(peer, now - recent_seconds)):
             self._ping_watched_peer(peer, watch)
         watch.suspicion_time = min(

@@ -1,5 +1,11 @@
-"""How much longer than usual the answer of a peer can take, because it queues behind data."""
+"""How much longer than usual the answer of a peer can take, because it queues behind data.
 
+The answers to many peers can *overload* an uplink by themselves. Longer timeouts do not end that,
+so its owner announces its delay in each pong, and both sides add it to the intervals of their
+pings and repeated requests. See journal/hang-63-pings-fill-a-thin-uplink.md.
+"""
+
+import math
 from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.clock import Clock
@@ -11,18 +17,35 @@ DECAY_SECONDS_PER_SECOND = 0.25
 
 
 class TransferDelays:
-    def __init__(self, clock: Clock, estimate_queue_seconds: Callable[[int], float]) -> None:
+    """Each delay is stored as the time at which it has decayed to 0."""
+
+    def __init__(
+        self, clock: Clock, own_index: int, estimate_queue_seconds: Callable[[int], float]
+    ) -> None:
         """`estimate_queue_seconds(peer)` is how long data for other peers can occupy its uplink."""
         self._clock = clock
+        self._own_index = own_index
         self._estimate_queue_seconds = estimate_queue_seconds
-        self._end_times: dict[int, float] = {}  # by peer: when its delay has decayed to 0
+        self._end_times: dict[int, float] = {}  # by peer
         self._last_end_time = clock.now
+        self._overload_end_times: dict[int, float] = {}  # by peer, as it has announced
+        self._own_overload_end_time = -math.inf
+
+    @property
+    def own_overload_seconds(self) -> float:
+        return self._compute_delay(self._own_overload_end_time)
 
     def add_sample(self, peer: int, transfer_seconds: float) -> None:
-        delay = min(DELAY_MULTIPLE * transfer_seconds, MAX_DELAY_SECONDS)
-        if delay > self.get_delay(peer):
-            self._end_times[peer] = self._clock.now + delay / DECAY_SECONDS_PER_SECOND
-            self._last_end_time = max(self._last_end_time, self._end_times[peer])
+        """If `peer` is `own_index`, the sample is the duration of an overload."""
+        delay = DELAY_MULTIPLE * transfer_seconds
+        if peer == self._own_index:
+            self._own_overload_end_time = self._extend_delay(self._own_overload_end_time, delay)
+        else:
+            self._end_times[peer] = self._extend_delay(self._end_times.get(peer, -math.inf), delay)
+
+    def add_overload(self, peer: int, delay_seconds: float) -> None:
+        for end_times in (self._end_times, self._overload_end_times):
+            end_times[peer] = self._extend_delay(end_times.get(peer, -math.inf), delay_seconds)
 
     def find_max_delay(self, peers: Iterable[int]) -> float:
         if self._clock.now >= self._last_end_time:
@@ -31,11 +54,28 @@ class TransferDelays:
 
     def get_delay(self, peer: int) -> float:
         """Return the seconds to add to a timeout for `peer`."""
-        if (end_time := self._end_times.get(peer)) is None:
-            return 0.0
-        return max(0.0, end_time - self._clock.now) * DECAY_SECONDS_PER_SECOND
+        return self._get_peer_delay(self._end_times, peer)
+
+    def get_overload_delay(self, peer: int) -> float:
+        """Return the seconds to add to the interval of a periodic message to `peer`."""
+        return self._get_peer_delay(self._overload_end_times, peer)
 
     def get_suspicion_delay(self, peer: int) -> float:
         """Like `get_delay`, but also allow for a queue that no transfer with this peer shows."""
         delay = min(DELAY_MULTIPLE * self._estimate_queue_seconds(peer), MAX_DELAY_SECONDS)
         return max(delay, self.get_delay(peer))
+
+    def _get_peer_delay(self, end_times: dict[int, float], peer: int) -> float:
+        if self._clock.now >= self._last_end_time:
+            return 0.0
+        return self._compute_delay(max(end_times.get(peer, -math.inf), self._own_overload_end_time))
+
+    def _compute_delay(self, end_time: float) -> float:
+        return max(0.0, end_time - self._clock.now) * DECAY_SECONDS_PER_SECOND
+
+    def _extend_delay(self, end_time: float, delay_seconds: float) -> float:
+        """Return `end_time`, or the later one of a delay that is `delay_seconds` now."""
+        duration = min(delay_seconds, MAX_DELAY_SECONDS) / DECAY_SECONDS_PER_SECOND
+        end_time = max(end_time, self._clock.now + duration)
+        self._last_end_time = max(self._last_end_time, end_time)
+        return end_time

@@ -21,3 +21,4 @@ class Pong(Message, tag=1):
     request_id: Natural | None = None  # of the payload
     padding: bytes = b""  # if the ping had any
     lacks_labels: bool = False  # of the last final round, without which the sender has no role
+    overload_seconds: Natural = 0  # see environment/transfer_delays.py

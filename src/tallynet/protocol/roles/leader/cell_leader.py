@@ -322,6 +322,7 @@ class CellLeader:
         is_due = self.is_leading and self._is_stalled and now >= self._announce_time
         if is_due and report and report != self._announced_progress:
             delay = timing.compute_ping_interval(now - self._voting_time)
+            delay += self._detector.delays.own_overload_seconds
             self._announce_time = now + delay - timing.ping_interval_seconds
             self._announced_progress = report
             for voter in self._cell.voters - self._detector.suspected:

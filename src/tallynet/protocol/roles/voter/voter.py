@@ -262,7 +262,9 @@ class Voter:
         return others if backup is None else others | PeerSet.from_indices([backup])
 
     def _request_admission(self, key: int | None, leader: int, vote_id: VoteId) -> None:
-        if self._retries.should_transmit(key, leader, self._timing.admission_retry_delay_seconds):
+        delay = self._timing.admission_retry_delay_seconds
+        delay += self._detector.delays.get_overload_delay(leader)
+        if self._retries.should_transmit(key, leader, delay):
             uplink_kbps, is_slot_unknown = (
                 self._get_measured_uplink(),
                 not self._may_upload(vote_id),
