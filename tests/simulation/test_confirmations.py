@@ -211,3 +211,20 @@ def test_confirmations_do_not_stay_on_a_relay_that_reaches_no_other_server():
     visit_until_ready(simulation, phones)
 
     assert {simulation.nodes[peer].process.peer.last_final_round for peer in others} == {1}
+
+
+def test_server_learns_of_finality_although_its_root_reaches_no_other_server():
+    """min-52: a backup's count of a quorum hid that the server's own tree was separate."""
+    simulation = decide_round(start_fleet())
+    epoch = simulation.chain.epoch
+    root, *others, child = dict.fromkeys(
+        peer for peer in epoch.layout.iterate_proposers(epoch.height) if peer in SERVERS
+    )
+    connected = PeerSet.from_indices([*others, *PHONES])
+    simulation.network.cuts.append(Cut(PeerSet.from_indices([root]), connected))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    simulation.start_peers(PHONES)
+
+    peer = simulation.nodes[child].process.peer
+    simulation.wait_until(lambda: peer.last_final_round == 1, TIMEOUT_SECONDS, "round 1")

@@ -111,7 +111,9 @@ class Heartbeats:
     def is_degraded(self) -> bool:
         """Whether this peer's tree may be separate from the one that makes the decisions."""
         own = self._own
-        return own is None or self.lacks_quorum or own.server != next(self._iterate_servers(own))
+        if own is None or self.lacks_quorum or self._is_quorum_denied(own):
+            return True
+        return own.server != next(self._iterate_servers(own))
 
     def find_unreachable_peers(self) -> PeerSet:
         """Return the acceptors that no heartbeat lists, if this peer serves the root."""
@@ -278,11 +280,14 @@ class Heartbeats:
     def _select_backups(self, served: _ServedNode) -> list[int]:
         views, member = served.backup_views.items(), self._identity.certificate
         backups = [p for p, view in views if view.is_requesting and self._clock.now < view.expiry]
-        is_denied = served.server_view and self._is_below_quorum(served.server_view[0])
         is_outbound_acceptor = not (member.is_dialable or member.is_intermittent)
-        if is_denied or (served.needs_backups and is_outbound_acceptor):
+        if self._is_quorum_denied(served) or (served.needs_backups and is_outbound_acceptor):
             backups += self._select_next_candidates(served)
         return [peer for peer in dict.fromkeys(backups) if peer != served.server]
+
+    def _is_quorum_denied(self, served: _ServedNode) -> bool:
+        """Return whether the node's server counts no quorum, whatever a backup counts."""
+        return served.server_view is not None and self._is_below_quorum(served.server_view[0])
 
     def _select_next_candidates(self, served: _ServedNode) -> list[int]:
         """Return the unsuspected candidates after the server. A phone pings a skipped one."""
