@@ -46,6 +46,7 @@ class CloseRequest(AttemptMessage, tag=24):
     cells: PeerSet
     stage: ClosingStage
     progress: Progress
+    is_answer: bool = False  # to a `CellReport`; it does not ask its receiver to lead
 
 
 class InputLost(AttemptMessage, tag=26):

@@ -208,9 +208,9 @@ class CellLeader:
             self._stage = request.stage
             self._migrations.repeat_old_searches()
         self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
-        # A close request may only answer this peer's report, which must not keep a backup leading.
         if not self.is_leading:
             self._last_report = None
+        if not request.is_answer:  # or a backup's own reports would keep it leading
             self._take_role()
         self._voting_time = min(self._voting_time, self._clock.now)
         if self.is_leading and sender != self._report_recipient:

@@ -105,6 +105,8 @@ class Router:
     def send_to_reporters(
         self, message: CloseRequest | RouteRefused, excluded_peer: int | None = None
     ) -> None:
+        if isinstance(message, CloseRequest):
+            message = replace(message, is_answer=True)
         for (level, peer), (reported, expiry) in self._reporters.items():
             if level == message.level and peer != excluded_peer and self._clock.now < expiry:
                 for _, cells in self.split_cells(level, reported & message.cells):
