@@ -1,5 +1,7 @@
 """Data that exceeds the frame limit. The limits are scaled down with the task."""
 
+from collections import Counter
+
 import pytest
 
 from tallynet.protocol.genesis import Removal
@@ -11,6 +13,7 @@ from tallynet.protocol.services.dispersal import disperser
 from tallynet.protocol.services.membership import requested_batches
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.tallying import tally_pages
+from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.simulation.runner import run_seed
 from tallynet.simulation.scenario import build_member, generate_scenario
 from tests.simulation.support import FIXED_RATES, TIMEOUT_SECONDS, run_round, start_network
@@ -74,6 +77,25 @@ def test_read_continues_with_another_executor_after_the_pages_that_have_arrived(
 
     assert pages[0][0] != pages[-1][0]
     assert len({page for _, page in pages}) == len(pages)
+
+
+def test_parallel_reads_count_each_slice_once(monkeypatch):
+    simulation, round_numbers, counts = start_fleet(3), range(1, 9), Counter()
+    for _ in round_numbers:
+        run_round(simulation, range(PEER_COUNT))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)  # the servers unload their counts
+    finish_counting = TaskRunner._finish_counting
+
+    def record_count(runner, job, closed_set):
+        counts[runner._index, runner._epoch.height, job.task] += 1
+        finish_counting(runner, job, closed_set)
+
+    monkeypatch.setattr(TaskRunner, "_finish_counting", record_count)
+    for round_number in round_numbers:
+        simulation.clients[0].read_tally(round_number, range(PROBE_COUNT))
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+
+    assert set(counts.values()) == {1}
 
 
 def test_fragments_that_queue_for_a_holder_are_split_into_messages():

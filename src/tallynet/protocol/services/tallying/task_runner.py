@@ -71,6 +71,7 @@ class _Job:
     refusals: dict[Edge, Refusals] = field(default_factory=dict)
     loss_expiries: dict[Edge, float] = field(default_factory=dict)  # of the reports of a loss
     subscribers: dict[tuple[int, Edge], _Subscription] = field(default_factory=dict)
+    transfers: set[tuple[int, Edge]] = field(default_factory=set)  # whose last page is unsent
     missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
     counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
     tally: Tally | None = None  # of `counted_votes`
@@ -115,9 +116,9 @@ class TaskRunner:
 
     @property
     def is_finished(self) -> bool:
-        """Whether each task has its output, and each read has been returned to its client."""
+        """Whether each task has sent its whole output, and each read has been returned."""
         return all(
-            job.is_returned if job.task is None else job.output is not None
+            job.is_returned if job.task is None else job.output is not None and not job.transfers
             for job in self._jobs.values()
         )
 
@@ -487,5 +488,8 @@ class TaskRunner:
                 (peer, edge, subscription), peer, self._timing.transfer_timeout_seconds
             ):
                 page = select_page(job.output, edge, subscription.row_offset)
+                job.transfers.add((peer, edge))
+                if page.tally is None or page.tally.stop == edge.stop:
+                    job.transfers.remove((peer, edge))
                 heights = (self._store.current_height, self._epoch.height)
                 self._outbox.send_message(peer, encode_output(page, edge, heights, self._codec))
