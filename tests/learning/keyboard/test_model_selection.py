@@ -94,6 +94,29 @@ def test_deletion_does_not_hold_out_messages_that_were_voted(
         assert keyboard.compare_models().model.word_count == expected_count
 
 
+@pytest.mark.parametrize("words_per_message", [150, 1000, 1800])
+def test_deletion_does_not_hold_out_the_voted_part_of_a_message(tmp_path, task, words_per_message):
+    words = generate_independent_words(1, 180).split()
+    parts = [word + " \n"[not index % words_per_message] for index, word in enumerate(words, 1)]
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(parts)))
+    keyboard.create_vote(None)
+    held_out_count = keyboard.compare_models().model.word_count
+    for word_count, expected_count in ((1800, held_out_count), (1650, 0)):
+        path.write_text("".join(parts[:word_count]))
+        (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+        assert restarted.compare_models().model.word_count == expected_count
+
+
+@pytest.mark.parametrize("temporary_count", [0, 30])
+def test_voted_messages_that_return_after_a_vote_are_not_held_out(tmp_path, task, temporary_count):
+    lines = generate_independent_words(1, 180).splitlines(True)
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    for line_count in (180, temporary_count, 150):
+        path.write_text("".join(lines[:line_count]))
+        keyboard.create_vote(None)
+    assert keyboard.compare_models().model.word_count == 0
+
+
 def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):
     events = []
 

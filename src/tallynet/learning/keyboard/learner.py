@@ -27,11 +27,7 @@ from tallynet.learning.keyboard.tokens import (
     split_held_out,
     split_tokens,
 )
-from tallynet.learning.keyboard.voted_text import (
-    NO_CHECKSUMS,
-    compute_message_checksums,
-    count_voted_tokens,
-)
+from tallynet.learning.keyboard.voted_text import VotedText
 from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.sparse_counts import WORD_MASK
@@ -39,7 +35,7 @@ from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
 _NO_WEIGHTS: State = {}
-_VOTED_NAME = "voted_checksums"
+_VOTED_PREFIX = "voted_"
 
 
 class Metrics(NamedTuple):
@@ -83,15 +79,9 @@ class PrivateText:
         training, self.held_out = split_held_out(self.whole.tokens)
         self.training = Text(text.words, training)
 
-    def compute_training_checksums(self) -> Array:
-        """Omit a message that the split cuts: its first part may equal a later message."""
-        checksums = compute_message_checksums(self.training)
-        is_cut = (self.whole.tokens[len(self.training.tokens) :][:1] != START_CLASS).any()
-        return checksums[:-1] if is_cut else checksums
-
-    def exclude_voted_text(self, voted_checksums: Array) -> "PrivateText":
+    def exclude_voted_text(self, voted: VotedText) -> "PrivateText":
         """Return a text that holds out no voted message, as it would after a deletion."""
-        voted_count = count_voted_tokens(self.whole, voted_checksums)
+        voted_count = voted.count_tokens(self.whole)
         if voted_count <= len(self.training.tokens):
             return self
         text = copy.copy(self)
@@ -127,7 +117,7 @@ class Keyboard:
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
         self._prepared: tuple[_Model, _Model] | None = None  # as stored, and for the present text
-        self._voted_checksums: Array = NO_CHECKSUMS
+        self._voted = VotedText()
         self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
 
     @property
@@ -141,7 +131,7 @@ class Keyboard:
         elected_words = set(self._log.spellings.tolist())
         probes = select_probes(self.task, previous)
         if self._watcher.is_readable:
-            self._voted_checksums = self._text.compute_training_checksums()
+            self._voted = self._voted.add_prefix(self._text.whole, len(self._text.training.tokens))
         return self._text.voter.create_vote(round_number, probes, elected_words)
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
@@ -172,7 +162,7 @@ class Keyboard:
         del self._models[0]
 
     def get_state(self) -> State:
-        state = self._log._asdict() | {_VOTED_NAME: self._voted_checksums}
+        state = self._log._asdict() | _add_prefix(_VOTED_PREFIX, self._voted._asdict())
         for index, model in enumerate(self._models):
             state[f"model{index}.label_round"] = np.array(model.label_round)
             state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
@@ -184,8 +174,8 @@ class Keyboard:
     def set_state(self, state: State) -> None:
         self._log = LabelLog.from_state(state)
         self._assessments = []
-        self._voted_checksums = state.get(_VOTED_NAME, NO_CHECKSUMS)
-        if (text := self._text.exclude_voted_text(self._voted_checksums)) is not self._text:
+        self._voted = VotedText(**_select_prefix(_VOTED_PREFIX, state))
+        if (text := self._text.exclude_voted_text(self._voted)) is not self._text:
             self._set_text(text)
         newest_round = self._log.spelling_rounds.max(initial=0)  # for checkpoints of format 1
         self._models = [
@@ -287,7 +277,7 @@ class Keyboard:
         return predictor
 
     def _load_text(self, path: Path | None) -> None:
-        self._set_text(PrivateText(self.task, path).exclude_voted_text(self._voted_checksums))
+        self._set_text(PrivateText(self.task, path).exclude_voted_text(self._voted))
 
     def _set_text(self, text: PrivateText) -> None:
         self._text = text

@@ -2,6 +2,7 @@
 
 import difflib
 import zlib
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from tallynet.learning.keyboard.tokens import Text
 from tallynet.learning.learner import Array
 from tallynet.learning.text import START_CLASS
 
-NO_CHECKSUMS = np.zeros(0, np.uint16)
+MAX_DELETED_MESSAGE_COUNT = 2**16
 
 
 def compute_message_checksums(text: Text) -> Array:
@@ -19,15 +20,42 @@ def compute_message_checksums(text: Text) -> Array:
     return np.fromiter((zlib.crc32(line.encode()) & 0xFFFF for line in lines), np.uint16)
 
 
-def count_voted_tokens(text: Text, voted_checksums: Array) -> int:
-    """Return the end of the last message that edits and deletions have left of the voted text."""
-    if not len(voted_checksums):
-        return 0
-    checksums = compute_message_checksums(text).tolist()
-    blocks = difflib.SequenceMatcher(
-        None, checksums, voted_checksums.tolist()
-    ).get_matching_blocks()
-    # One checksum alone can match by chance.
-    message_count = max((block.a + block.size for block in blocks if block.size > 1), default=0)
-    starts = np.append(np.flatnonzero(text.tokens == START_CLASS), len(text.tokens))
-    return int(starts[message_count])
+class VotedText(NamedTuple):
+    checksums: Array = np.zeros(0, np.uint16)  # of whole messages; a deleted one may return
+    remainder_count: Array = np.array(0)  # of the voted tokens that follow those messages
+
+    def add_prefix(self, text: Text, token_count: int) -> "VotedText":
+        """Return a record that also covers the first `token_count` tokens of `text`."""
+        starts = _list_message_starts(text)
+        message_count = int(starts.searchsorted(token_count, side="right")) - 1
+        message_count *= message_count > 1  # a single checksum is never matched
+        new, old = compute_message_checksums(text)[:message_count].tolist(), self.checksums.tolist()
+        merged: list[int] = []
+        operation = ""
+        for operation, *bounds in difflib.SequenceMatcher(None, new, old).get_opcodes():
+            merged += old[bounds[2] : bounds[3]]
+            merged += [] if operation == "equal" else new[bounds[0] : bounds[1]]
+        has_same_end = not token_count or (new and operation == "insert")
+        return VotedText(
+            np.array(merged[-len(new) - MAX_DELETED_MESSAGE_COUNT :], np.uint16),
+            self.remainder_count if has_same_end else np.array(token_count - starts[message_count]),
+        )
+
+    def count_tokens(self, text: Text) -> int:
+        """Return the end of what edits and deletions have left of the voted text."""
+        if not len(self.checksums):
+            return min(int(self.remainder_count), len(text.tokens))
+        checksums = compute_message_checksums(text).tolist()
+        matcher = difflib.SequenceMatcher(None, checksums, self.checksums.tolist())
+        # One checksum alone can match by chance.
+        blocks = [block for block in matcher.get_matching_blocks() if block.size > 1]
+        start, voted_start, size = max(blocks, default=(0, len(self.checksums), 0))
+        count = int(_list_message_starts(text)[start + size])
+        if voted_start + size == len(self.checksums):
+            count += int(self.remainder_count)
+        return min(count, len(text.tokens))
+
+
+def _list_message_starts(text: Text) -> Array:
+    """The last item is the end of the text."""
+    return np.append(np.flatnonzero(text.tokens == START_CLASS), len(text.tokens))
