@@ -14,6 +14,7 @@ The handler also records the signal, and the peer reads that record once its eve
 
 The clients tester then found the same loss in `learn train`, for 5 of 900 signals. Every command now repeats a signal to itself
 until it has exited. A check after each import was rejected: finalizers run at any time.
+`defer_interruption` also dropped a signal if its block raised.
 
 ## Test
 

@@ -1,8 +1,10 @@
+import signal
 import subprocess
 import sys
 
 import pytest
 
+from tallynet.runtime.signals import defer_interruption
 from tests.cluster.support import HANG_TIMEOUT_SECONDS
 
 PROGRAM = """
@@ -30,3 +32,13 @@ with contextlib.suppress(KeyboardInterrupt), interrupt_until_exit():
 def test_signal_whose_exception_is_discarded_ends_the_command_after_its_cleanup(statement):
     program = PROGRAM.format(statement=statement, timeout=HANG_TIMEOUT_SECONDS)
     assert subprocess.check_output([sys.executable, "-c", program], text=True) == "cleaned up\n"
+
+
+def test_deferred_signal_is_delivered_although_the_block_raises():
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt), defer_interruption():
+            signal.raise_signal(signal.SIGINT)
+            raise OSError
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)

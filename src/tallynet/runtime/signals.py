@@ -61,10 +61,12 @@ def defer_interruption() -> Iterator[None]:
     Only Python's handlers are deferred: a native one can look like `SIG_DFL`, and would be lost.
     """
     received: list[int] = []
-    with _replace_handlers(lambda signal_number, frame: received.append(signal_number), callable):
-        yield
-    if received:
-        signal.raise_signal(received[0])
+    try:
+        with _replace_handlers(lambda number, frame: received.append(number), callable):
+            yield
+    finally:
+        if received:
+            signal.raise_signal(received[0])
 
 
 def _raise_interrupt(signal_number: int, frame: FrameType | None) -> None:
