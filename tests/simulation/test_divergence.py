@@ -2,14 +2,17 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     count_sent_messages,
     get_status,
+    join_peers,
     run_round,
     start_network,
     start_peers,
@@ -120,3 +123,76 @@ def test_diverged_peer_refuses_a_page_that_its_previous_process_requested():
     process.receive_frame(0, [page])
 
     assert process.peer.requests.get_status().height == height
+
+
+def start_three_servers_and_a_phone():
+    members = [build_member(index, is_intermittent=index == 3) for index in range(4)]
+    simulation = start_network(members)
+    run_round(simulation, range(4))
+    return simulation
+
+
+def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
+    simulation = start_three_servers_and_a_phone()
+    simulation.stop_peers([1, 2])
+    process = diverge_peer(simulation, 3)
+
+    simulation.scheduler.advance_time(60)
+
+    assert process.peer.requests.get_status().cause == "diverged"
+    assert get_status(simulation, 0).cause == "no_quorum"
+
+
+def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first():
+    simulation = start_three_servers_and_a_phone()
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([0, 3])
+    simulation.wipe_peer(0)
+    cut = simulation.cut_off_peers([0, 3])
+    simulation.start_peers([0])
+    process = start_diverged_process(simulation, 3)
+    simulation.nodes[0].process.receive_frame(3, [Ping(process.peer.requests.get_status().height)])
+    simulation.scheduler.advance_time(1)
+    simulation.network.cuts.remove(cut)
+
+    simulation.scheduler.advance_time(60)
+
+    decision = simulation.chain.finals[1]
+    assert (
+        simulation.nodes[0].process.peer.requests.read_decision(decision.height) == decision.encoded
+    )
+
+
+def test_wiped_server_fetches_the_chain_of_a_phone_if_no_server_answers():
+    simulation = start_three_servers_and_a_phone()
+    simulation.stop_peers(range(3))
+    simulation.wipe_peer(0)
+    simulation.start_peers([0])
+
+    simulation.scheduler.advance_time(30)
+
+    assert simulation.nodes[0].process.peer.last_decided_round == 1
+
+
+def test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery():
+    simulation = start_network(3)
+    simulation.scheduler.advance_time(3)
+    node, old_storage = simulation.nodes[0], simulation.nodes[0].storage.copy_contents()
+    join_peers(simulation, 2)
+    simulation.stop_peers(range(3))
+    node.storage = old_storage
+    node.contacts = {index: simulation.nodes[index].member for index in (3, 4)}
+    process = start_diverged_process(simulation, 0)
+    plan = RecoveryPlan(PeerSet.from_indices([1, 2]), (), ())
+
+    simulation.scheduler.advance_time(60)
+
+    status = process.peer.requests.get_status()
+    assert (status.cause, status.conflicting_peers) == ("diverged", [3, 4])
+    assert "runs on peers 3, 4" in process.call_peer(process.peer.submit_recovery, plan)
+    assert {get_status(simulation, index).cause for index in (3, 4)} == {"no_quorum"}
+
+    simulation.stop_peers([3, 4])
+    simulation.scheduler.advance_time(30)
+    assert process.peer.requests.get_status().cause == "no_quorum"
+    assert process.call_peer(process.peer.submit_recovery, plan) == ""

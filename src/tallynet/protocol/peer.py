@@ -11,6 +11,7 @@ from random import Random
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.formatting import format_peers
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows, discard_mixed_rows
@@ -68,6 +69,7 @@ from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
+from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
@@ -127,7 +129,10 @@ class Peer:
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)
         self._finality = Finality(environment, disk, history, self._freshness)
-        self._conflicts = ChainConflicts(environment, detector, random, history)
+        contact_peers = PeerSet.from_indices(contacts)
+        self._conflicts = ChainConflicts(
+            environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
+        )
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
             environment, detector, disk, random, history, self._labels, is_tally_lost
@@ -138,6 +143,14 @@ class Peer:
         self._bases = UploadBases(genesis.settings)
         self._catch_up = CatchUp(
             environment, detector, disk, random, history, self._labels, self._apply_decisions
+        )
+        self._sources = SourcePriority(
+            environment,
+            detector,
+            history,
+            self._freshness,
+            contact_peers,
+            self._catch_up.handle_higher_height,
         )
         self._membership = MembershipAgent(environment, detector, verifier, history)
         self._repair = Repair(
@@ -208,7 +221,7 @@ class Peer:
         self._detector.handle_message(sender, message)
         self._dispatcher.dispatch_message(sender, message)
         if message.height > self._history.height:
-            self._catch_up.handle_higher_height(
+            self._sources.handle_higher_height(
                 sender, message.height, self._get_fetch_delay(message)
             )
 
@@ -263,6 +276,7 @@ class Peer:
         is_waiting = is_voting or not self.is_ready or self._heartbeats.is_degraded
         if self._attempt is not None:
             self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
+        self._sources.check_timeouts()
         self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
@@ -281,6 +295,11 @@ class Peer:
         self._clock.advance_time(now)
         if self._attempt is None:
             return "this peer is not registered, or lacks the labels of its last final round"
+        if servers := self._conflicts.unregistered_servers:  # no poll reaches them
+            return (
+                f"another chain of decisions runs on {format_peers(servers)}. To follow it, stop "
+                "this peer and move its state directory away; to abandon it, stop those servers"
+            )
         return self._attempt.submit_recovery(plan)
 
     def has_effects(self, deadline: float) -> bool:

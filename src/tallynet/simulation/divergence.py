@@ -38,7 +38,7 @@ def start_diverged_process(simulation: Simulation, peer: int) -> Process:
     node, hooks = simulation.nodes[peer], Hooks()
     assert node.process is None
     environment = Environment(simulation.scenario, simulation.scheduler, simulation.random, hooks)
-    fork = Node(environment, node.member, node.host)
+    fork = Node(environment, node.member, node.host, list(node.contacts.values()))
     fork.is_diverged = True
     fork.storage = fork_storage(node.storage, BOOTSTRAP_HEIGHT, simulation.random.getrandbits(60))
     simulation.network.attach_hooks(hooks)

@@ -10,6 +10,7 @@ difference. A receiver below that height cannot compare, but then it asks for th
 and the other side compares the tag of that request.
 """
 
+from collections.abc import Callable
 from random import Random
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -28,8 +29,15 @@ PING_COUNT = 3
 
 class ChainConflicts:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, random: Random, history: History
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        random: Random,
+        history: History,
+        contacts: PeerSet,
+        lacks_quorum: Callable[[], bool],
     ) -> None:
+        """`contacts` are servers, which the other chain alone may have registered."""
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
@@ -38,14 +46,20 @@ class ChainConflicts:
         self._detector = detector
         self._random = random
         self._history = history
+        self._contacts = contacts
+        self._lacks_quorum = lacks_quorum
         self._peers = NO_PEERS
         self._recent_peers: set[int] = set()  # with a conflict since the last pings
         self._ping_time = self._clock.now
 
     @property
     def peers(self) -> PeerSet:
-        """The registered peers whose last comparable message was from another chain."""
-        return self._peers and self._peers & self._history.epoch.registry.indices
+        """The registered peers and contacts whose last comparable message had another chain."""
+        return self._peers and self._peers & (self._history.epoch.registry.indices | self._contacts)
+
+    @property
+    def unregistered_servers(self) -> PeerSet:
+        return self.peers - self._history.epoch.registry.indices
 
     @property
     def is_diverged(self) -> bool:
@@ -53,6 +67,11 @@ class ChainConflicts:
         if not (peers := self.peers):
             return False
         registry, holders = self._history.epoch.registry, self._get_holders()
+        # The servers that a recovery has removed as lost are silent, and never conflict.
+        server_count = len(peers & (registry.servers | self._contacts))
+        agreeing_count = len(holders - peers - self._detector.suspected)
+        if self._lacks_quorum() and server_count >= max(1, agreeing_count):
+            return True
         quorum = registry.compute_decision_quorum(self._settings)
         has_quorum = len(registry.acceptors - peers) >= quorum
         return not has_quorum or 2 * len(holders & peers) > len(holders)
@@ -79,7 +98,8 @@ class ChainConflicts:
         if (peers := self.peers) and self._clock.check_deadline(self._ping_time):
             self._ping_time = self._clock.now + self._timing.heartbeat_interval_seconds
             self._clock.schedule_check(self._ping_time)
-            # An outbound-only peer cannot be dialled, so its conflict lasts only while it sends.
+            # An outbound-only peer cannot be dialled, and an unregistered server may never return,
+            # so the conflict of either lasts only while it sends.
             servers = self._history.epoch.registry.servers
             silent = (peer for peer in peers if not (peer in servers or peer in self._recent_peers))
             self._peers -= PeerSet.from_indices(silent)

@@ -1,0 +1,30 @@
+# ops-62: phones gave an abandoned chain to a server with a new disk
+
+## Found
+
+The tester of the operator's tools, a model. After `cluster recover --lost` of 2 of 3 servers, and two joins, phones with the abandoned chain
+woke and reported `isolated`. The old server's next disk fetched their chain, and reported `no_quorum`. Its remedy, a second recovery, forked the network.
+
+## Cause
+
+- An empty disk conflicts with no chain, and followed the first peer that showed a higher height.
+- `diverged` counted only conflicting peers against the quorum. The lost servers never conflict.
+- A conflict with a server that only the other chain had registered was ignored, and no poll of a recovery reaches such a server.
+
+## Fix
+
+- A wiped peer fetches from a phone only once another server has answered, or all are suspected. Marking the phones as diverged would not
+  suffice: one that wakes beside the empty disk knows of no conflict.
+- A peer without a quorum is also `diverged` if the conflicting servers are at least as many as the holders that it still reaches. A conflicting
+  phone does not count, so it cannot make a server in an outage discard its disk. In a tie both sides report it, since neither can know which is right.
+- Conflicts with contacts are listed, and refuse a recovery while those servers answer.
+
+## Cost and limit
+
+A wiped server that reaches no other server fetches from a phone only after their timeouts. It can then still get an abandoned chain, and
+likewise if the server that answers is behind the fork too; phones may have the last copy. It reports the conflict once the other servers answer.
+
+## Test
+
+`tests/simulation/test_divergence.py`: `test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first`,
+`test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead` and `test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery`.
