@@ -162,15 +162,57 @@ async def test_backup_of_an_earlier_release_is_a_restore_on_another_host(peer_pa
     assert storage.origin is DiskOrigin.RESTORED
 
 
-@run_async
-async def test_peer_starts_if_it_may_write_only_to_its_state(peer_path, monkeypatch):
+def allow_writes_only_in_state(monkeypatch, error_number=errno.EROFS):
     open_file = os.open
 
     def open_only_in_state(path, flags, *arguments):
         if flags & os.O_ACCMODE != os.O_RDONLY and "state" not in os.fspath(path).split(os.sep):
-            raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+            raise OSError(error_number, os.strerror(error_number))
         return open_file(path, flags, *arguments)
 
     monkeypatch.setattr(os, "open", open_only_in_state)
+
+
+@run_async
+async def test_peer_starts_if_it_may_write_only_to_its_state(peer_path, monkeypatch):
+    allow_writes_only_in_state(monkeypatch)
     assert [await run_process(peer_path) for _ in range(2)] == [DiskOrigin.UNVERIFIED] * 2
     assert os.listdir(peer_path) == ["state"]
+
+
+@pytest.mark.parametrize("error_number", [errno.EROFS, errno.EACCES], ids=errno.errorcode.get)
+@pytest.mark.parametrize("read_only_names", [["peer"], ["replacement"], ["peer", "replacement"]])
+@run_async
+async def test_restore_is_detected_without_a_writable_witness_file(
+    peer_path, monkeypatch, read_only_names, error_number
+):
+    for path in (peer_path, peer_path.with_name("replacement")):
+        if path != peer_path:
+            shutil.copytree(peer_path / "state", path / "state")
+        with monkeypatch.context() as context:
+            if path.name in read_only_names:
+                allow_writes_only_in_state(context, error_number)
+            origin = await run_process(path, commit_count=3)
+    assert origin is DiskOrigin.RESTORED
+
+
+@run_async
+async def test_restore_that_skips_the_stamp_is_detected_without_any_record(peer_path, monkeypatch):
+    allow_writes_only_in_state(monkeypatch)
+    await run_process(peer_path)
+    backup_path = shutil.copytree(peer_path / "state", peer_path.with_name("backup") / "state")
+    await run_process(peer_path)
+    for path in backup_path.glob("peer.sqlite*"):  # as rsync does
+        path.replace(peer_path / "state" / path.name)
+    assert await run_process(peer_path) is DiskOrigin.RESTORED
+    assert await run_process(peer_path) is DiskOrigin.UNVERIFIED
+
+
+@run_async
+async def test_directory_that_becomes_read_only_is_no_restore(peer_path, monkeypatch):
+    await run_process(peer_path, commit_count=3)
+    copy_path = shutil.copytree(peer_path, peer_path.with_name("copy"))
+    allow_writes_only_in_state(monkeypatch)
+    for path in (peer_path, copy_path):
+        assert await run_process(path, commit_count=3) is DiskOrigin.COPIED
+        assert await run_process(path) is DiskOrigin.UNVERIFIED

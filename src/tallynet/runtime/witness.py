@@ -31,7 +31,7 @@ from tallynet.runtime.commit_counter import (
     read_commit_record,
     write_commit_record,
 )
-from tallynet.runtime.database import Header, Owner
+from tallynet.runtime.database import DATABASE_NAME, Header, Owner
 from tallynet.runtime.files import PUBLIC_FILE_MODE, sync_directory, write_new_file
 
 WITNESS_NAME = "commits"
@@ -50,7 +50,8 @@ _FIRST_WITNESSED_FORMAT_VERSION = 4
 class _Stamp(NamedTuple):
     inode: int  # of the stamp file
     ctime_ns: int
-    witness_inode: int  # 0 without a witness file
+    witness_inode: int  # 0 without a writable witness file
+    database_inode: int = 0  # format 4 has none
 
 
 def get_record_path(directory: Path, peer_path: Path, owner: Owner) -> Path:
@@ -93,12 +94,14 @@ class Witness:
             for descriptor in (self._durable, *self._external):
                 if descriptor is not None:
                     resources.callback(os.close, descriptor)
-            # A tool that skips unchanged files, as rsync does, still replaces the witness file.
+            # A tool that skips unchanged files, as rsync does, still replaces these two.
+            database_inode = (state_path / DATABASE_NAME).stat().st_ino
             inode = 0 if self._durable is None else os.fstat(self._durable).st_ino
             status = stamp_path.stat()
-            self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode}"
+            self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode} {database_inode}"
+            self._durable_record = _read_witness_file(peer_path)
             prefix = _compute_record_prefix(peer_path, owner)
-            records = [*map(_read_record, (self._durable, *self._external))]
+            records = [self._durable_record, *map(_read_record, self._external)]
             if not member.is_intermittent:
                 records += _read_proven_records(prefix, private_key)
             for descriptor in self._external:
@@ -117,8 +120,6 @@ class Witness:
         return self._commit_count
 
     def classify_database(self, header: Header, decided_height: int) -> DiskOrigin:
-        durable, volatile = _read_record(self._durable), _read_record(self._volatile)
-        external = max(map(_read_record, self._external), default=CommitRecord())
         if header.format_version < _FIRST_WITNESSED_FORMAT_VERSION:
             # An earlier release updates no count. If it has continued from a backup, the
             # commits that the backup lacks no longer matter once their height is decided.
@@ -126,22 +127,31 @@ class Witness:
             return DiskOrigin.RESTORED if is_repeated else DiskOrigin.UNVERIFIED
         if header.commit_count < self.read_commit_count():
             return DiskOrigin.RESTORED
-        if header.stamp not in ("", self.stamp):
-            stored, actual = (
-                _Stamp(*map(int, text.split())) for text in (header.stamp, self.stamp)
-            )
-            # A move brings the witness file along. A `state/` that has arrived alone is a backup.
-            has_witness_file = stored.witness_inode and actual.witness_inode
-            is_alone = has_witness_file and not _is_counted(header, durable)
-            if is_alone and stored.ctime_ns != actual.ctime_ns:
-                return DiskOrigin.RESTORED
-            # `chmod` changes only the ctime, as does a restore in place, which the counts reveal.
-            has_same_inodes = stored._replace(ctime_ns=actual.ctime_ns) == actual
-            if not (has_same_inodes and external.commit_count and _is_counted(header, external)):
-                return DiskOrigin.COPIED
-        is_counted = _is_counted(header, volatile)
+        if header.stamp and (origin := self._classify_copy(header)) is not None:
+            return origin
+        is_counted = _is_counted(header, _read_record(self._volatile))
         has_record = self._volatile is not None and _is_of_this_boot(self._volatile)
         return DiskOrigin.CURRENT if has_record and is_counted else DiskOrigin.UNVERIFIED
+
+    def _classify_copy(self, header: Header) -> DiskOrigin | None:
+        """Return None if the files are those that the last commit went to."""
+        stored, actual = (_Stamp(*map(int, text.split())) for text in (header.stamp, self.stamp))
+        external = max(map(_read_record, self._external), default=CommitRecord())
+        is_counted_by_host = external.commit_count and _is_counted(header, external)
+        has_same_ctime = stored.ctime_ns == actual.ctime_ns
+        # `chmod` changes only the ctime, as does a restore in place, which the counts reveal.
+        is_original = (
+            stored.inode == actual.inode
+            and stored.witness_inode == actual.witness_inode
+            and (has_same_ctime or is_counted_by_host)
+        )
+        has_same_database = stored.database_inode in (0, actual.database_inode)
+        is_state_copied = not (has_same_database and (has_same_ctime or is_original))
+        # Only a move brings a current witness file along. Any other copy can be a backup.
+        is_witnessed = stored.witness_inode and _is_counted(header, self._durable_record)
+        if is_state_copied and not is_witnessed:
+            return DiskOrigin.RESTORED
+        return None if is_original else DiskOrigin.COPIED
 
     def write_record(self, record: CommitRecord) -> None:
         """The height never falls, not even while the peer runs on an empty `state/`."""
@@ -194,6 +204,15 @@ def _is_of_this_boot(descriptor: int) -> bool:
 
 def _read_boot_time() -> float:
     return time.time() - time.monotonic()
+
+
+def _read_witness_file(peer_path: Path) -> CommitRecord:
+    """A directory can be moved to where the peer may only read it."""
+    try:
+        with (peer_path / WITNESS_NAME).open("rb") as file:
+            return read_commit_record(file.fileno())
+    except (FileNotFoundError, PermissionError):
+        return CommitRecord()
 
 
 def _open_witness_file(peer_path: Path) -> int | None:
