@@ -228,3 +228,14 @@ def test_server_learns_of_finality_although_its_root_reaches_no_other_server():
 
     peer = simulation.nodes[child].process.peer
     simulation.wait_until(lambda: peer.last_final_round == 1, TIMEOUT_SECONDS, "round 1")
+
+
+def test_lost_disks_are_reported_while_a_round_waits_for_confirmations():
+    simulation = decide_round(start_fleet())
+    simulation.stop_peers(SERVERS[2:])
+    for peer in SERVERS[2:]:
+        simulation.wipe_peer(peer)
+    simulation.start_peers(SERVERS[2:])
+    simulation.scheduler.advance_time(90)
+
+    assert {get_status(simulation, peer).cause for peer in SERVERS[:2]} == {"no_quorum"}

@@ -59,6 +59,8 @@ def diagnose_round(
         cause = "catching_up"
         reason = "this peer is waiting for a quorum to confirm the newest decision"
         reason = "; ".join(filter(None, (reason, attempt.describe_disk())))
+    elif heartbeats.quorum_reason and (report is None or finality.unconfirmed_decision is not None):
+        cause, reason = "no_quorum", heartbeats.quorum_reason
     elif finality.unconfirmed_decision is not None:
         cause = "waiting_for_confirmations"
         reason = (
@@ -66,8 +68,6 @@ def diagnose_round(
             f"{len(registry.members):,} peers have confirmed the result; it needs "
             f"{finality.required_count:,}"
         )
-    elif report is None and heartbeats.quorum_reason:
-        cause, reason = "no_quorum", heartbeats.quorum_reason
     elif report is None:
         reason = "the round is waiting for votes; no count has reached this peer"
     else:
