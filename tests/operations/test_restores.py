@@ -14,6 +14,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.witness import BOOT_DIRECTORY, HOST_DIRECTORY, get_record_path
+from tests.cli.test_membership import create_request
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
@@ -290,9 +291,8 @@ def test_recovery_removes_the_lost_peers_together_with_a_rotation(create_network
     network.run_round(range(2), 2, 2)
 
 
-def test_recovery_fails_if_the_quorum_returns_without_the_removals(create_network, monkeypatch):
-    network, submit_recovery = create_network(3), Client.submit_recovery
-    network.stop_peers([2])
+def finish_round_during_recovery(network, monkeypatch):
+    submit_recovery = Client.submit_recovery
 
     def submit_after_round(*arguments):
         monkeypatch.setattr(Client, "submit_recovery", submit_recovery)
@@ -300,6 +300,41 @@ def test_recovery_fails_if_the_quorum_returns_without_the_removals(create_networ
         return submit_recovery(*arguments)
 
     monkeypatch.setattr(Client, "submit_recovery", submit_after_round)
+
+
+def test_round_that_finishes_during_the_command_is_no_recovery(create_network, monkeypatch):
+    finish_round_during_recovery(network := create_network(3), monkeypatch)
+    assert network.recover(0, "--after-round=1").startswith("The network has a quorum.")
+
+
+def test_address_of_a_lost_server_is_free_for_an_offline_signer(create_network, tmp_path):
+    network = create_network(3)
+    network.stop_peers([1, 2])
+    assert "continues after round 1" in network.recover(
+        0, "--after-round=1", "--lost=1", "--lost=2"
+    )
+    network.stop_peers([0])
+
+    request = create_request(tmp_path / "server", read_genesis(network.directory).members[1].port)
+    run_command("membership", "sign", network.directory, request, "--output", tmp_path / "out.json")
+
+
+def test_recovery_succeeds_with_a_read_only_ledger(create_network, monkeypatch):
+    def refuse_write(*_):
+        raise PermissionError
+
+    network = create_network(3)
+    network.stop_peers([1, 2])
+    monkeypatch.setattr("tallynet.cluster.ledger.write_document", refuse_write)
+    output = network.recover(0, "--after-round=1", "--lost=1", "--lost=2")
+
+    assert "the ledger lacks the removal" in output
+
+
+def test_recovery_fails_if_the_quorum_returns_without_the_removals(create_network, monkeypatch):
+    network = create_network(3)
+    network.stop_peers([2])
+    finish_round_during_recovery(network, monkeypatch)
     output = network.recover(0, "--after-round=1", "--lost=2", exit_code=1)
 
     assert "has not removed peer 2" in output

@@ -7,7 +7,12 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
 from tallynet.cli.signing import wait_for_status
 from tallynet.client import Client
-from tallynet.cluster.recovery import recover_network, repeat_reverted_removals
+from tallynet.cluster.recovery import (
+    has_recovery_decision,
+    record_applied_removals,
+    recover_network,
+    repeat_reverted_removals,
+)
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
@@ -42,7 +47,8 @@ def recover_without_quorum(
     other peer that you can first: any of them may have later rounds.
     """
     client = Client.from_peer_directory(peer_directory)
-    last_round = client.get_status().last_final_round
+    first_status = client.get_status()
+    last_round = first_status.last_final_round
     if after_round != last_round:
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
         raise OperatorError(
@@ -54,19 +60,39 @@ def recover_without_quorum(
             f"and members that no remaining peer has are reverted.{removal} To accept that, add "
             f"--after-round {last_round}"
         )
-    if recover_network(directory, client, lost_peers, timeout):
-        click.echo(f"The network continues after round {client.get_status().last_final_round}.")
-    elif lost_peers:
+    has_advanced = recover_network(directory, client, lost_peers, timeout)
+    if lost_peers and not has_advanced:
         raise OperatorError(
             "nothing was changed, since the network has a quorum; remove peers with "
             "`tallynet membership revoke`"
         )
-    else:
+    if lost_peers:
+        _record_lost_peers(directory, set(lost_peers))
+    status = wait_for_status(client, lambda status: status.state == "ready", timeout)
+    if not has_advanced:
         click.echo("The network has a quorum, and needs no recovery.")
-    wait_for_status(client, lambda status: status.state == "ready", timeout)
+    elif status.state != "ready" or has_recovery_decision(client, first_status.undecided_height):
+        click.echo(f"The network continues after round {status.last_final_round}.")
+    else:
+        click.echo(
+            "The network has a quorum. The peers have decided a proposal of their own, and this "
+            "command has aborted nothing."
+        )
     if missing := repeat_reverted_removals(directory, client, timeout):
         click.echo(
             f"Warning: the removal of {format_peers(missing)} is signed, but is in no decision. If "
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
+            err=True,
+        )
+
+
+def _record_lost_peers(directory: Path, lost_peers: set[int]) -> None:
+    """A recovery also works from a read-only `directory`."""
+    try:
+        record_applied_removals(directory, lost_peers)
+    except (OperatorError, OSError) as error:
+        click.echo(
+            f"Warning: the ledger lacks the removal of {format_peers(lost_peers)}: {error}. Give "
+            "the next `tallynet membership sign` a running peer with --peer.",
             err=True,
         )

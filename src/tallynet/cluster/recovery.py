@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from tallynet.client import ApiError, Client
-from tallynet.cluster.decisions import RemovalReader
-from tallynet.cluster.ledger import read_ledger
+from tallynet.cluster.decisions import RemovalReader, iterate_decisions
+from tallynet.cluster.ledger import read_ledger, write_ledger
 from tallynet.cluster.removals import submit_batch
 from tallynet.cluster.signer import sign_as_operator
 from tallynet.cluster.signing import sign_removals
@@ -18,6 +18,7 @@ from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.runtime.api.bodies import RecoveryRequest
 from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.files import lock_directory
 
 
 def recover_network(
@@ -47,6 +48,19 @@ def recover_network(
         _require_key_orders(client, key_orders)
         _require_removals(client, set(indices))
     return has_advanced
+
+
+def has_recovery_decision(client: Client, first_height: int) -> bool:
+    return any(decision.is_recovery for decision in iterate_decisions(client, first_height - 1))
+
+
+def record_applied_removals(directory: Path, indices: set[int]) -> None:
+    """Tell the ledger that a decision has removed `indices`, which frees their addresses."""
+    with lock_directory(directory):
+        ledger = read_ledger(directory)
+        ledger.removed_indices |= indices
+        ledger.applied_removal_indices |= indices
+        write_ledger(directory, ledger)
 
 
 def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: float) -> set[int]:
