@@ -15,6 +15,9 @@ corrected only the reader's side.
 
 A task is finished once the last page of each transfer is sent.
 
+The script then showed a second fault: 3 of the 16 clients were disconnected while they read, because the responses exceeded 128 MiB
+in sum. A tally is now encoded only once it fits beside those whose readers advance, and uploads have their own limit.
+
 ## Cost
 
 An executor keeps its part of each tally that is being read in memory, and that of an abandoned read for 20 s.
@@ -22,3 +25,4 @@ An executor keeps its part of each tally that is being read in memory, and that 
 ## Test
 
 `tests/simulation/test_large_messages.py`: `test_parallel_reads_count_each_slice_once`. Without the fix, each is counted 20 times.
+`tests/runtime/test_http_server.py`: `test_tally_waits_for_an_earlier_reader_unless_that_stalls`.

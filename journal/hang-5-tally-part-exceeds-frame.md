@@ -30,5 +30,6 @@ with the default task was not run. The tally timeout does not grow with the tran
 16 entries, so a read took over 600 round trips and missed the seed's limit while it was still advancing.
 
 **Reproduction.** Both scripts left their phones stopped, so since min-1 no round became final; they now start a majority once it is decided.
-In the script of the stalled round, the limit of 110 s now ends at the decision, and the confirmations get another 110 s: they took 72 s, since a
-server paces 3 MB of labels at the default 1 Mbit/s. With the original single limit of 110 s, two runs took 104 and 111 s, so that limit was missed once.
+The script of the stalled round keeps its one limit of 110 s, which now includes the confirmations. They take about 70 s, since a server paces
+3 MB of labels at the default 1 Mbit/s. Five runs took 89 to 93 s. Of two earlier ones, at 104 and 111 s, one missed the limit; a second
+reader rejected the separate limit for the confirmations that was added then.

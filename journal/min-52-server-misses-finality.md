@@ -3,7 +3,7 @@
 ## Found
 
 The simulator, seed 40 without its handover, after an unrelated change. A developer, a model, traced it. Server 3 reached every
-peer, but stayed one round behind for 660 s, and the next round needed its vote. Seed 1003829 had the same symptom.
+peer, but stayed one round behind for 660 s, and the next round needed its vote. Seed 1003829 had the same symptom, and the tester of the core, a model, found it on real processes.
 
 ## Cause
 

@@ -7,6 +7,7 @@ import re
 import numpy as np
 import pytest
 
+from tallynet.runtime.api import connection
 from tallynet.runtime.api.connection import MAX_HEADER_BYTES
 from tallynet.runtime.api.exchange import Response
 from tallynet.runtime.api.npz import NpzEncoder
@@ -28,7 +29,7 @@ async def handle_request(request):
 
 
 @contextlib.asynccontextmanager
-async def run_server():
+async def run_server(handle_request=handle_request):
     """Yield a function that opens a connection and sends bytes."""
     async with serve_http(handle_request, 0, "the test") as port:
         with contextlib.ExitStack() as stack:
@@ -103,5 +104,38 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
 @run_async
 async def test_only_equal_tally_requests_share_a_body():
     encoder, tally = NpzEncoder(3), count_votes(np.array([[0, 1, 2]]), 0)
-    bodies = await asyncio.gather(*(encoder.encode_tally(key, tally) for key in "aab"))
+    wait = connection.ConnectionGroup().wait_for_capacity
+    bodies = await asyncio.gather(*(encoder.encode_tally(key, wait, tally) for key in "aab"))
     assert bodies[0] is bodies[1] is not bodies[2]
+
+
+@pytest.mark.parametrize(("stall_timeout", "is_disconnected"), [(3_600, False), (0.1, True)])
+@run_async
+async def test_tally_waits_for_an_earlier_reader_unless_that_stalls(
+    monkeypatch, stall_timeout, is_disconnected
+):
+    monkeypatch.setattr(connection, "MAX_TRANSFER_BYTES", BODY_BYTES)
+    monkeypatch.setattr(connection, "STALL_TIMEOUT_SECONDS", stall_timeout)
+    encoder, tally = NpzEncoder(3), count_votes(np.zeros((1, BODY_BYTES // 8), int), 0)
+
+    async def get_tally(request):
+        if request.method == "PUT":
+            return await handle_request(request)
+        return Response(
+            await encoder.encode_tally(request, request.wait_for_capacity, tally), "a/b"
+        )
+
+    async with run_server(get_tally) as send_bytes:
+        first, _ = await send_bytes(format_head())
+        await first.readuntil(b"\r\n\r\n")
+        upload = format_head(b"PUT /", b"Content-Length: %d" % 2**21) + bytes(2**21)
+        second, _ = await send_bytes(format_head())
+        second_response = asyncio.ensure_future(second.read())
+        await send_bytes(upload[:-1])
+        await asyncio.wait([second_response], timeout=None if is_disconnected else 2)
+        first_body = b""
+        with contextlib.suppress(ConnectionError):
+            first_body = await first.read()
+        second_body = (await second_response).partition(b"\r\n\r\n")[2]
+    assert len(second_body) > BODY_BYTES
+    assert (len(first_body) < len(second_body)) == is_disconnected

@@ -20,8 +20,10 @@ from tallynet.runtime.logs import log_warning
 from tallynet.runtime.tasks import start_background_task
 
 MAX_HEADER_BYTES = 65_536
-# Above this sum of the large bodies in transfer, the longest stalled clients are disconnected.
+# Above this sum of the large bodies in one direction, the longest stalled clients are disconnected.
 MAX_TRANSFER_BYTES = 128 * 2**20
+STALL_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.05
 IDLE_TIMEOUT_SECONDS = 3_600
 _CHUNK_BYTES = 256 * 2**10
 
@@ -37,17 +39,33 @@ class ConnectionGroup:
     def __init__(self) -> None:
         self.connections: set[Connection] = set()
         self._bodies: dict[Connection, _Buffer] = {}  # in the order of their latest progress
+        self._poll_count = 0  # the clock of stalls, which a blocked event loop does not advance
+        self._progress_polls: dict[Connection, int] = {}
+
+    async def wait_for_capacity(self, byte_count: int) -> None:
+        """Wait until a response of `byte_count` bytes would disconnect only stalled clients."""
+        while True:
+            first_poll = self._poll_count - STALL_TIMEOUT_SECONDS / _POLL_SECONDS
+            sizes = {
+                id(body): len(body)
+                for connection, body in self._bodies.items()
+                if self._progress_polls[connection] > first_poll and not _is_upload(body)
+            }
+            if not sizes or sum(sizes.values()) + byte_count <= MAX_TRANSFER_BYTES:
+                return
+            await asyncio.sleep(_POLL_SECONDS)
+            self._poll_count += 1
 
     def record_progress(self, connection: "Connection", body: _Buffer) -> None:
         """A body that several connections send counts once."""
         if len(body) <= _CHUNK_BYTES:
             return
         self.release_body(connection)
-        self._bodies[connection] = body
+        self._bodies[connection], self._progress_polls[connection] = body, self._poll_count
         sizes: dict[int, int] = {}
         total_bytes = 0
         for other, other_body in reversed(list(self._bodies.items())):
-            if id(other_body) in sizes:
+            if id(other_body) in sizes or _is_upload(other_body) != _is_upload(body):
                 continue
             if sizes and total_bytes + len(other_body) > MAX_TRANSFER_BYTES:
                 self.release_body(other)
@@ -58,6 +76,11 @@ class ConnectionGroup:
 
     def release_body(self, connection: "Connection") -> None:
         self._bodies.pop(connection, None)
+        self._progress_polls.pop(connection, None)
+
+
+def _is_upload(body: _Buffer) -> bool:
+    return isinstance(body, bytearray)
 
 
 class Connection(asyncio.Protocol):
@@ -132,7 +155,14 @@ class Connection(asyncio.Protocol):
             if head_bytes > MAX_HEADER_BYTES:  # h11 limits only a head that is incomplete
                 raise h11.RemoteProtocolError("", HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE)
             self._request_body(head)
-            request = Request(head.method, head.target, head.headers, self._read_body, self._state)
+            request = Request(
+                head.method,
+                head.target,
+                head.headers,
+                self._read_body,
+                self._state,
+                self._group.wait_for_capacity,
+            )
             response = await self._handle_request(request)
         except ApiError as error:
             response = error.build_response()

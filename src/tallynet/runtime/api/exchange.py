@@ -44,6 +44,7 @@ class Request:
         headers: Iterable[tuple[bytes, bytes]],
         read_body: Callable[[], Awaitable[bytes]],
         connection_state: dict[str, Any],
+        wait_for_capacity: Callable[[int], Awaitable[None]],
     ) -> None:
         path, _, query = _ORIGIN.sub("", target.decode()).partition("?")
         self.method = method.decode()
@@ -52,6 +53,7 @@ class Request:
         self.query: dict[str, str] = {}
         self.headers = dict(headers)  # the names are in lower case
         self.connection_state = connection_state  # shared by the requests of one TCP connection
+        self.wait_for_capacity = wait_for_capacity  # for a response of that many bytes
         self._read_body = read_body
         for name, value in parse_qsl(query, keep_blank_values=True):
             if self.query.setdefault(name, value) != value:

@@ -4,12 +4,14 @@ import asyncio
 import io
 import weakref
 import zipfile  # noqa: F401 (`numpy.savez` imports it late, when no descriptor may be free)
-from collections.abc import Hashable
+from collections.abc import Awaitable, Callable, Hashable
 
 import numpy as np
 
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.histogram import Tally
+
+_MAX_OVERHEAD_BYTES = 4_096  # of the archive and its arrays' headers
 
 
 class NpzEncoder:
@@ -20,10 +22,18 @@ class NpzEncoder:
         self._lock = asyncio.Lock()
         self._bodies = weakref.WeakValueDictionary[Hashable, memoryview]()
 
-    async def encode_tally(self, key: Hashable, tally: Tally | None = None) -> memoryview:
+    async def encode_tally(
+        self,
+        key: Hashable,
+        wait_for_capacity: Callable[[int], Awaitable[None]],
+        tally: Tally | None = None,
+    ) -> memoryview:
         """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
         async with self._lock:
             if (body := self._bodies.get(key)) is None:
+                if tally is not None:
+                    arrays = (tally.row_offsets, tally.classes, tally.counts)
+                    await wait_for_capacity(_MAX_OVERHEAD_BYTES + sum(a.nbytes for a in arrays))
                 body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
                 self._bodies[key] = body
         return body

@@ -203,7 +203,8 @@ class Routes:
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
             raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
-        body = await self._npz_encoder.encode_tally((round_number, start, stop), *tallies)
+        key = (round_number, start, stop)
+        body = await self._npz_encoder.encode_tally(key, request.wait_for_capacity, *tallies)
         return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
