@@ -69,11 +69,35 @@ class BlockedLeaders:
             if cell_index not in cell_indices and self._is_sufficient(connected - excluded):
                 connected -= excluded
                 cell_indices.add(cell_index)
-        absent = epoch.layout.absent & self._servers if epoch.attempt > 2 else NO_PEERS
-        for peer in sorted(absent, key=lambda peer: mix_integers(epoch.height, peer)):
+        for cell_index, unreachable, _ in reversed(views):
+            if cell_index not in cell_indices:  # the quorum cannot spare those that a leader misses
+                leader_side = epoch.layout.cells[cell_index].voters - unreachable
+                connected = self._exclude_servers(connected, leader_side)
+        if connected == responders and {view.cell_index for view in views} - cell_indices:
+            return self._replace_proposer(responders)
+        return self._exclude_servers(
+            connected, epoch.layout.absent if epoch.attempt > 2 else NO_PEERS
+        )
+
+    def _exclude_servers(self, connected: PeerSet, candidates: PeerSet) -> PeerSet:
+        """Remove as many servers of `candidates` from `connected` as the quorum can spare."""
+        for peer in self._shuffle_peers(candidates & self._servers):
             if self._is_sufficient(remaining := connected - PeerSet.from_indices([peer])):
                 connected = remaining
         return connected
+
+    def _replace_proposer(self, responders: PeerSet) -> PeerSet:
+        """Exchange this peer for an acceptor that its poll has missed.
+
+        `responders` are a bare quorum with partial links, so this peer is in no connected quorum.
+        """
+        silent = self._shuffle_peers(self._epoch.registry.acceptors - responders)
+        peers = responders - PeerSet.from_indices([self._index]) | PeerSet.from_indices(silent[:1])
+        return peers if self._is_sufficient(peers) else responders
+
+    def _shuffle_peers(self, peers: PeerSet) -> list[int]:
+        """The order differs between heights, so that no cycle of layouts lasts."""
+        return sorted(peers, key=lambda peer: mix_integers(self._epoch.height, peer))
 
     @cached_property
     def _servers(self) -> PeerSet:
