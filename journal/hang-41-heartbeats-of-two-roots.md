@@ -23,11 +23,20 @@ whether too few peers are reachable, and the `reason` names a proposer that coun
 of 90 samples before this change, and in none after it. The report had been kept as the faster sign of a true outage. But in 12 simulated outages
 during a round, all peers showed `no_quorum` after 5 to 14 s with it, and after 5 to 19 s without it.
 
-**Left.** A peer below a partly connected server can still miss the quorum, since a backup asks for no copies. Only the status is wrong.
+Samples of every second, from the cut on, showed three more causes. They occurred in 33 of 160 networks, and some false report remains in 11 of 400.
+
+- A peer adopted its server's denial up to 10 s before it asked the backups. It now asks them at once, and adopts the denial if a reply
+  repeats it 2 s later.
+- A root waited just as long for the copies that it had requested. They are now sent at once.
+- A root did not ask a server for whose node a substitute reported, although a substitute does not count the owner. That one lasted.
+
+**Left.** While the tree changes its root, the new root counts only the peers that have already left the old one. In those 11 networks, single
+peers reported `no_quorum` for up to 13 s. Hiding that would delay the report of every true outage by as long. Only the status is wrong.
 
 **Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
+A lost quorum shows 2 s later for each level of the tree.
 
-**Tests.** The tests in `tests/simulation/test_split_cells.py` of peers that report a quorum.
+**Tests.** The tests in `tests/simulation/test_split_cells.py` of peers that report a quorum; one test of what is left is expected to fail.
 
 Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
 `test_leader_redirects_no_fragment_while_the_first_holders_return` still fails if only their random draw is kept, so it depends on the random

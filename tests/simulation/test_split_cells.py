@@ -55,6 +55,37 @@ def test_proposer_that_misses_its_cell_causes_at_most_one_abort():
     assert proposer not in simulation.chain.decisions[1].reachable
 
 
+def test_blocked_leaders_lose_their_roles_if_the_quorum_needs_the_servers_that_they_miss():
+    simulation, servers, _ = start_fleet(
+        14, 0, quorum_percent=78, holders_per_cell=5, straggler_timeout_seconds=3
+    )
+    assert set(simulation.chain.epoch.layout.get_cell(4).voters) == {0, 1, 4, 7, 12}
+    cut_links(simulation, [4], [0, 1, 6, 7, 11, 12])
+    cut_links(simulation, [7], [0, 1, 2, 12])
+    cut_links(simulation, [1], [0, 3, 9, 12])
+    submit_votes(simulation, set(servers) - {1})
+
+    simulation.wait_for_round(1, 200)
+    assert 1 <= len(list_abort_reasons(simulation)) <= 4
+
+
+def test_proposer_whose_poll_reaches_a_bare_quorum_with_a_split_cell_loses_its_role():
+    simulation, servers, _ = start_fleet(
+        9, 0, holders_per_cell=3, relay_fanout=32, straggler_timeout_seconds=3
+    )
+    cut = simulation.cut_off_peers(missed := [0, 2, 7])
+    run_round(simulation, sorted(set(servers) - set(missed)))
+    simulation.network.remove_cut(cut)
+    assert set(simulation.chain.epoch.layout.get_cell(3).holders) == {3, 4, 5}
+    cut_links(simulation, [get_status(simulation, 1).proposer], missed)
+    cut_links(simulation, [3], [2, 4, 5, 7])
+    cut_links(simulation, [4], [2, 5, 7])
+    submit_votes(simulation, servers)
+
+    simulation.wait_for_round(2, 200)
+    assert 1 <= len(list_abort_reasons(simulation)) <= 4
+
+
 def test_leader_with_partial_links_does_not_make_the_proposer_deny_the_quorum():
     simulation = start_network(10, FIXED_RATES)
     status, counts = get_status(simulation, 0), []
@@ -184,3 +215,38 @@ def test_voter_reports_the_quorum_that_a_partly_connected_proposer_denies():
     for _ in range(30):
         assert get_status(simulation, 3).cause == "waiting_for_votes"
         simulation.scheduler.advance_time(1)
+
+
+def test_children_of_a_root_that_loses_its_quorum_never_deny_that_of_a_backup():
+    simulation = start_network(6, FIXED_RATES)
+    proposer = get_status(simulation, 0).proposer
+    others = sorted(set(range(6)) - {proposer})
+    cut_links(simulation, [proposer], others[:3])
+
+    for _ in range(900):
+        assert {get_status(simulation, peer).cause for peer in others} == {"waiting_for_votes"}
+        simulation.scheduler.advance_time(0.1)
+
+
+def test_root_asks_a_server_for_copies_although_its_substitute_reports():
+    simulation, _, _ = start_fleet(6, 0, outbound_only_count=3, relay_fanout=3)
+    cut_links(simulation, [1, 3, 6, 7, 8], [0]).is_one_way = True
+    cut_links(simulation, [1], [0, 2, 3, 4, 5, 6, 8])
+    cut_links(simulation, [7], [0, 1, 2, 3, 5, 6, 8])
+    simulation.scheduler.advance_time(120)
+
+    causes = {get_status(simulation, peer).cause for peer in (2, 3, 4, 5, 6, 8)}
+    assert causes == {"waiting_for_votes"}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="hang-41: a root counts the other peers only once they report"
+)
+def test_peer_that_becomes_a_root_never_denies_the_quorum():
+    simulation = start_network(7, FIXED_RATES, holders_per_cell=5, relay_fanout=32)
+    cut_links(simulation, [1], [2, 5])
+    cut_links(simulation, [5], [0]).is_one_way = True
+
+    for _ in range(900):
+        assert get_status(simulation, 2).cause == "waiting_for_votes"
+        simulation.scheduler.advance_time(0.1)

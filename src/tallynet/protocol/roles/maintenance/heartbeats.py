@@ -62,6 +62,7 @@ class _ServedNode:
     primary_expiry: float = -math.inf  # of the last heartbeat that was no copy for a backup
     needs_backups: bool = False  # according to `server`
     server_view: tuple[int, PeerSet] | None = None  # its count, and the unreachable peers
+    is_quorum_denied: bool = False  # by the last reply of `server`, whatever a backup counts
     backups: list[int] = field(default_factory=list)  # that have been sent the last heartbeat
     backup_views: dict[int, _BackupView] = field(default_factory=dict)
     # By child node, then by sender.
@@ -111,7 +112,7 @@ class Heartbeats:
     def is_degraded(self) -> bool:
         """Whether this peer's tree may be separate from the one that makes the decisions."""
         own = self._own
-        if own is None or self.lacks_quorum or self._is_quorum_denied(own):
+        if own is None or self.lacks_quorum or own.is_quorum_denied:
             return True
         return own.server != next(self._iterate_servers(own))
 
@@ -168,6 +169,13 @@ class Heartbeats:
         if reply.height != self._history.height or reply.fleet_count is None:
             return
         if sender == served.server:
+            was_denied = served.is_quorum_denied
+            served.is_quorum_denied = self._is_below_quorum(reply.fleet_count)
+            if served.is_quorum_denied and not was_denied:
+                # The backups answer first. The denial counts once the next reply repeats it.
+                self._send_copies(served)
+                served.send_time = self._clock.now + self._timing.retry_delay_seconds
+                return
             served.server_view = (reply.fleet_count, reply.unreachable)
             served.needs_backups, served.quorum_reason = reply.needs_backups, reply.quorum_reason
         elif sender in served.backups or reply.needs_backups:
@@ -175,6 +183,8 @@ class Heartbeats:
             served.backup_views[sender] = _BackupView(
                 reply.fleet_count, reply.needs_backups, expiry
             )
+            if sender not in served.backups:  # it denies the quorum until it has the copy
+                self._send_copies(served)
         else:
             return
         self._merge_counts(served)
@@ -261,7 +271,7 @@ class Heartbeats:
         if server == served.server:
             deadline = min(deadline, served.reply_deadline)
         else:
-            served.server_view = None
+            served.server_view, served.is_quorum_denied = None, False
         served.server, served.sent_count = server, count
         served.send_time = now + self._timing.heartbeat_interval_seconds
         served.reply_deadline = deadline
@@ -269,25 +279,26 @@ class Heartbeats:
             self._count_as_root(served)
         else:
             self._detector.start_round_trip(server)
-            subtree = Subset.from_subtree(self._history.epoch.layout, served.node)
-            positions = subtree.pack_set(self._find_reachable_peers(served))
-            heartbeat = Heartbeat(self._history.height, served.node, positions)
-            self._outbox.send_message(server, heartbeat)
-            served.backups = self._select_backups(served)
-            for backup in served.backups:
-                self._outbox.send_message(backup, replace(heartbeat, is_backup=True))
+            self._outbox.send_message(server, self._build_heartbeat(served, is_backup=False))
+            self._send_copies(served)
+
+    def _send_copies(self, served: _ServedNode) -> None:
+        served.backups = self._select_backups(served)
+        for backup in served.backups:
+            self._outbox.send_message(backup, self._build_heartbeat(served, is_backup=True))
+
+    def _build_heartbeat(self, served: _ServedNode, is_backup: bool) -> Heartbeat:
+        subtree = Subset.from_subtree(self._history.epoch.layout, served.node)
+        positions = subtree.pack_set(self._find_reachable_peers(served))
+        return Heartbeat(self._history.height, served.node, positions, is_backup)
 
     def _select_backups(self, served: _ServedNode) -> list[int]:
         views, member = served.backup_views.items(), self._identity.certificate
         backups = [p for p, view in views if view.is_requesting and self._clock.now < view.expiry]
         is_outbound_acceptor = not (member.is_dialable or member.is_intermittent)
-        if self._is_quorum_denied(served) or (served.needs_backups and is_outbound_acceptor):
+        if served.is_quorum_denied or (served.needs_backups and is_outbound_acceptor):
             backups += self._select_next_candidates(served)
         return [peer for peer in dict.fromkeys(backups) if peer != served.server]
-
-    def _is_quorum_denied(self, served: _ServedNode) -> bool:
-        """Return whether the node's server counts no quorum, whatever a backup counts."""
-        return served.server_view is not None and self._is_below_quorum(served.server_view[0])
 
     def _select_next_candidates(self, served: _ServedNode) -> list[int]:
         """Return the unsuspected candidates after the server. A phone pings a skipped one."""
@@ -354,7 +365,7 @@ class Heartbeats:
         )
         for child in epoch.layout.get_child_nodes(ROOT_NODE):
             owner = epoch.layout.ranked[child]
-            if epoch.is_server(owner) and not self._list_reports(root, child):
+            if epoch.is_server(owner) and owner not in self._list_reports(root, child):
                 self._outbox.send_message(
                     owner, self._build_reply(root, child, owner, is_backup=True)
                 )
