@@ -50,7 +50,7 @@ TYPES_BY_ROLES = [
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest EvidenceReply"
-        " SettlementRequest SettlementReply"
+        " SettlementRequest SettlementReply TunnelFrame"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
     (CELL, "AdmitRequest Upload"),

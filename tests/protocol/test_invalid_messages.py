@@ -72,7 +72,15 @@ class MutatingNetwork:
             repair_interval_seconds=3,
             abort_timeout_seconds=2,
         )
-        return Peer(genesis, MEMBERS[index], self.storages[index], seed, self.now, timing)
+        return Peer(
+            genesis,
+            MEMBERS[index],
+            self.storages[index],
+            seed,
+            self.now,
+            timing,
+            compute_shared_secret=lambda _: bytes(32),
+        )
 
     def apply_effects(self, index):
         effects = self.peers[index].collect_effects()

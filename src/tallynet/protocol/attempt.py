@@ -13,6 +13,7 @@ from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.cell_log import (
     CellClosed,
     CellReply,
@@ -95,6 +96,7 @@ class Attempt:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         disk: Disk,
         random: Random,
         verifier: ChangeVerifier,
@@ -132,7 +134,6 @@ class Attempt:
         self.cell = cell
         self.store = store
         self.round_status: RoundStatus | None = None
-        self._vote_count = self._reachable_count = 0  # of the last status with the most votes
         self._runner = height_state.runner
         self._freshness = freshness
         self._forwarder = forwarder
@@ -183,7 +184,7 @@ class Attempt:
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
         self._connections = OutboundConnections(environment, detector)
         self._migration = VoteMigration(
-            environment, detector, epoch, cell, height_states, self._disperser, self.holder
+            environment, detector, tunnels, epoch, cell, height_states, self._disperser, self.holder
         )
         evidence_reporter = EvidenceReporter(environment, disk, epoch, freshness, height_states)
         self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)
@@ -201,6 +202,7 @@ class Attempt:
         self.cell_leader = CellLeader(
             environment,
             detector,
+            tunnels,
             random,
             cell,
             store,
@@ -358,16 +360,10 @@ class Attempt:
             self._ensure_connections()
 
     def _build_evidence(self) -> HandoverEvidence:
-        is_server = self.epoch.is_server(self._index)
-        parents = [] if is_server else self._heartbeats.list_parents()
-        voters = NO_PEERS if is_server else PeerSet.from_indices([self._index])
+        parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
-            pending_voters=voters if self.voter.state == "pending" else NO_PEERS,
-            admitted_voters=voters if self.voter.state == "admitted" else NO_PEERS,
-            vote_count=0 if is_server else self._vote_count,
-            reachable_count=0 if is_server else self._reachable_count,
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:
@@ -483,9 +479,6 @@ class Attempt:
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:
             self.round_status = view.status
-            if (vote_count := view.status.progress.vote_count or 0) >= self._vote_count:
-                self._vote_count = vote_count
-                self._reachable_count = view.status.progress.reachable_count or 0
             self._handle_quorum_time(sender, view.status.progress.quorum_time)
             self.voter.add_active_leader(sender, view.status)
         if view.absent is not None:

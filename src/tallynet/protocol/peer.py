@@ -32,6 +32,8 @@ from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.environment.tunnel_cipher import TunnelCipher
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
     Effects,
@@ -51,7 +53,7 @@ from tallynet.protocol.messages.history import (
     LabelsReply,
     LabelsRequest,
 )
-from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.links import Ping, Pong, TunnelFrame
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
@@ -96,8 +98,13 @@ class Peer:
         retained_label_count: int | None = None,
         contacts: Sequence[int] = (),
         origin: DiskOrigin = DiskOrigin.UNVERIFIED,
+        *,
+        compute_shared_secret: Callable[[bytes], bytes],
     ) -> None:
-        """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock."""
+        """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
+
+        `compute_shared_secret` is the key agreement of this peer's private key with a public key.
+        """
         self._random = random = Random(seed)
         identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
         self._identity = identity
@@ -125,6 +132,14 @@ class Peer:
 
         detector = FailureDetector(environment, get_height, is_server, estimate_queue_seconds)
         self._detector = detector
+        self._tunnels = Tunnels(
+            environment,
+            detector,
+            TunnelCipher(compute_shared_secret),
+            get_height,
+            lambda: history.epoch.registry,
+            self.tag_message,
+        )
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)
@@ -135,7 +150,7 @@ class Peer:
         )
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
-            environment, detector, disk, random, history, self._labels, is_tally_lost
+            environment, detector, self._tunnels, disk, random, history, self._labels, is_tally_lost
         )
         self._authorizer = Authorizer(
             genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
@@ -165,6 +180,7 @@ class Peer:
         handlers: Handlers = {
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
+            TunnelFrame: self._handle_tunnel_frame,
             Heartbeat: self._handle_heartbeat,
             HeartbeatReply: self._handle_heartbeat_reply,
             Decided: self._handle_decided,
@@ -316,7 +332,10 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        effects.messages = [(peer, self.tag_message(item)) for peer, item in effects.messages]
+        effects.messages = [
+            self._tunnels.route_message(peer, self.tag_message(item))
+            for peer, item in effects.messages
+        ]
         return effects
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:
@@ -391,6 +410,11 @@ class Peer:
             self._detector.end_round_trip(sender)
         else:
             self._meter.handle_reply(sender, pong.request_id)
+
+    def _handle_tunnel_frame(self, sender: int, frame: TunnelFrame) -> None:
+        message = self._tunnels.receive_frame(sender, frame)
+        if message is not None and self._conflicts.check_message(frame.source, message):
+            self._dispatcher.dispatch_stored_message(frame.source, message)
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         is_voting = self._attempt is not None and self._attempt.is_voting
@@ -476,6 +500,7 @@ class Peer:
             self._disk.request_sync()
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._detector.handle_new_height()
+        self._tunnels.handle_new_height()
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
@@ -503,6 +528,7 @@ class Peer:
         return Attempt(
             self._environment,
             self._detector,
+            self._tunnels,
             self._disk,
             self._random,
             self._verifier,

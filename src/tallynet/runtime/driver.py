@@ -27,6 +27,7 @@ from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableEr
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
+from tallynet.runtime.keys import compute_shared_secret
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
@@ -58,6 +59,7 @@ class Driver(PeerDriver):
             retained_label_count=directory.config.retained_label_rounds,
             contacts=[contact.index for contact in directory.contacts],
             origin=storage.origin,
+            compute_shared_secret=partial(compute_shared_secret, directory.private_key),
         )
         super().__init__(peer)
         self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))

@@ -130,7 +130,12 @@ class Process(PeerDriver):
         self.origin, contacts = node.storage.origin, list(node.contacts)
         super().__init__(
             Peer(
-                scenario.genesis, *arguments, scenario.timing, contacts=contacts, origin=self.origin
+                scenario.genesis,
+                *arguments,
+                scenario.timing,
+                contacts=contacts,
+                origin=self.origin,
+                compute_shared_secret=lambda _: bytes(32),  # simulated peers have no keys
             )
         )
         self._events: list[tuple[str, Any, Callable[[], object]]] = []

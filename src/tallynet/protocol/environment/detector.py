@@ -118,6 +118,11 @@ class FailureDetector:
     def was_heard_since(self, peer: int, time: float) -> bool:
         return self._heard_times.get(peer, -math.inf) >= time
 
+    def list_heard_peers(self) -> list[int]:
+        """Return the unsuspected peers that have been heard, the most recent one first."""
+        peers = self._heard_times.keys() - set(self.suspected)
+        return sorted(peers, key=lambda peer: (-self._heard_times[peer], peer))
+
     def is_impaired(self, peer: int) -> bool:
         """Return whether `peer` is running, although its messages count as silence."""
         time = self._impaired_times.get(peer, -math.inf)

@@ -45,6 +45,7 @@ class Mark(enum.Enum):
     RESTORE_REFUSED = enum.auto()
     TASK_REFUSED = enum.auto()
     SEARCH_INCONCLUSIVE = enum.auto()
+    MESSAGE_TUNNELED = enum.auto()
     VOTE_LOST = enum.auto()
     VOTE_CARRIED = enum.auto()
     ABORTED_FOR_CELL = enum.auto()

@@ -51,11 +51,6 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
     # An outbound-only responder reaches a parent that has a role in the layout.
     has_present_parent: bool = False
-    # Of outbound-only responders: their own votes, and the most that a leader has announced.
-    pending_voters: PeerSet = NO_PEERS
-    admitted_voters: PeerSet = NO_PEERS
-    vote_count: Natural = 0
-    reachable_count: Natural = 0  # as announced with `vote_count`
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -72,10 +67,6 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.has_aborted_votes or other.has_aborted_votes,
             self.lacking_logs | other.lacking_logs,
             self.has_present_parent or other.has_present_parent,
-            self.pending_voters | other.pending_voters,
-            self.admitted_voters | other.admitted_voters,
-            max(self.vote_count, other.vote_count),
-            max((item.vote_count, item.reachable_count) for item in (self, other))[1],
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
@@ -85,8 +76,6 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             taking_over=convert_set(self.taking_over),
             settled_leaders=convert_set(self.settled_leaders),
             lacking_logs=convert_set(self.lacking_logs),
-            pending_voters=convert_set(self.pending_voters),
-            admitted_voters=convert_set(self.admitted_voters),
         )
 
 

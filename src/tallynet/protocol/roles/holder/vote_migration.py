@@ -9,6 +9,7 @@ from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.dispersal import (
     CarryReply,
     CarryRequest,
@@ -45,6 +46,7 @@ class VoteMigration:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         epoch: Epoch,
         cell: Cell,
         height_states: HeightStates,
@@ -55,6 +57,7 @@ class VoteMigration:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._detector = detector
+        self._tunnels = tunnels
         self._epoch = epoch
         self._cell = cell
         self._height_states = height_states
@@ -104,7 +107,9 @@ class VoteMigration:
         }
         cells = {h: cell for h, item in self._layouts.items() if (cell := item.get_cell(voter))}
         request = EvidenceRequest(epoch.height, voter)
-        return VoteSearch(self._environment, self._detector, request, cells, epoch.registry.indices)
+        return VoteSearch(
+            self._environment, self._detector, self._tunnels, request, cells, epoch.registry.indices
+        )
 
     def _advance_job(self, voter: int) -> None:
         job = self._jobs[voter]

@@ -17,6 +17,7 @@ from tallynet.consensus.quorum import Responders
 from tallynet.protocol.environment.absence import is_source_silent
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.dispersal import EvidenceReply, EvidenceRequest, VoteEvidence
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, count_exclusive_holders
@@ -27,6 +28,7 @@ class VoteSearch:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         request: EvidenceRequest,
         cells: Mapping[int, Cell],
         registered: PeerSet,
@@ -37,6 +39,7 @@ class VoteSearch:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
+        self._tunnels = tunnels
         self._request = request
         self._cells = cells
         self._registered = registered
@@ -56,12 +59,17 @@ class VoteSearch:
             return False
         if self._clock.now >= self._start_time + self._timing.demand_lease_seconds:
             return False  # some holder answers pings, but no request
-        is_waiting, timeout = False, self._detector.hedge_timeout_seconds
+        is_waiting = bool(self._tunnels.probe_servers(self.find_silent_sources()))
+        detector, timeout = self._detector, self._detector.hedge_timeout_seconds
         for peer in self._find_unanswered_holders(list(self._cells)):
-            if is_source_silent(self._environment, self._detector, peer, self._start_time, timeout):
+            has_tunnel = self._tunnels.watch_tunnel(peer)
+            is_silent = is_source_silent(
+                self._environment, detector, peer, self._start_time, timeout
+            )
+            if is_silent and not has_tunnel:
                 continue
             is_waiting = True
-            if peer not in self._detector.suspected and self._retries.should_transmit(
+            if (has_tunnel or peer not in detector.suspected) and self._retries.should_transmit(
                 peer, peer, self._timing.transfer_timeout_seconds
             ):
                 self._outbox.send_message(peer, self._request)

@@ -14,6 +14,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.cell_log import CellReply
 from tallynet.protocol.messages.dispersal import (
     Admission,
@@ -62,6 +63,7 @@ class CellLeader:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         random: Random,
         cell: Cell,
         store: VoteStore,
@@ -85,7 +87,9 @@ class CellLeader:
         self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
-        self._migrations = MigrationTracker(environment, detector, epoch, cell, self._tracker)
+        self._migrations = MigrationTracker(
+            environment, detector, tunnels, epoch, cell, self._tracker
+        )
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )

@@ -6,6 +6,7 @@ holder to rebuild the vote from the fragments of the aborted attempts and to dis
 A search that fails names the old holders that were silent. While one of them is available, the
 search is inconclusive: the cell stays open, and the next holder searches. It is repeated for as
 long as any is silent, at once when one returns. A holder that makes no progress is replaced too.
+No old holder counts as unreachable while it may answer through a tunnel.
 """
 
 import itertools
@@ -20,6 +21,7 @@ from tallynet.protocol.environment.absence import is_absence_proven, is_source_s
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.dispersal import CarryReply, CarryRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
@@ -51,6 +53,7 @@ class MigrationTracker:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         epoch: Epoch,
         cell: Cell,
         tracker: DispersalTracker,
@@ -60,6 +63,7 @@ class MigrationTracker:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
+        self._tunnels = tunnels
         self._epoch = epoch
         self._cell = cell
         self._tracker = tracker
@@ -115,6 +119,7 @@ class MigrationTracker:
     def repeat_old_searches(self) -> None:
         """Call this before the cell closes: holders may have returned since a search failed."""
         self._repeat_searches(self._epoch.registry.indices)
+        self._tunnels.discard_failed_probes()
         self._start_time = math.inf
 
     def handle_reachable_count(self, count: int) -> None:
@@ -291,8 +296,10 @@ class MigrationTracker:
                 or len(self._witnesses[peer]) >= min(WITNESS_COUNT, holder_count)
             )
         )
+        unreachable -= self._tunnels.probe_servers(sources)
         self._unreachable = (previous - sources) | unreachable
         returned = (previous & sources) - detector.suspected
+        returned |= PeerSet.from_indices(filter(self._tunnels.watch_tunnel, previous & sources))
         for peer in returned:
             self._witnesses[peer].clear()
         if changed := returned | (unreachable - previous - self._epoch.layout.absent):

@@ -6,7 +6,6 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.placement.margins import has_most_holders
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
@@ -32,7 +31,6 @@ class AbortPolicy:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
-        self._settings = environment.identity.settings
         self._is_absent = environment.identity.index in epoch.layout.absent
         self._epoch = epoch
         self._supervisor = supervisor
@@ -74,14 +72,13 @@ class AbortPolicy:
 
     def build_abort(self, fleet: FleetState) -> Abort | None:
         cause = self._supervisor.find_abort_cause() or self._find_cause_to_renew(fleet)
-        is_split = self._is_absent and fleet.evidence.has_present_parent
-        drops_votes = is_split and self._may_drop_votes(fleet)
-        if cause is None or (drops_votes and not self._has_vote_quorum(fleet)):
+        if cause is None:
             self.reset_timeout()
             return None
         timeout = self._timing.abort_timeout_seconds
-        if drops_votes or (cause[0] is Mark.ABORTED_FOR_CELL and is_split):
-            timeout = self._compute_split_timeout(fleet, drops_votes)
+        is_split = self._is_absent and fleet.evidence.has_present_parent
+        if cause[0] is Mark.ABORTED_FOR_CELL and is_split:
+            timeout = self._compute_split_timeout()
         elif cause[0] is Mark.ABORTED_FOR_CELL and self._can_cells_commit(fleet):
             timeout = self._timing.leader_abort_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
@@ -95,32 +92,14 @@ class AbortPolicy:
             return Abort(cause[1])
         return None
 
-    def _may_drop_votes(self, fleet: FleetState) -> bool:
-        """Return whether holders that the poll misses have votes that no responder would repeat."""
-        evidence, has_holders = (
-            fleet.evidence,
-            has_most_holders(self._epoch.layout, fleet.reachable),
-        )
-        return not has_holders and evidence.vote_count > len(evidence.admitted_voters)
-
-    def _has_vote_quorum(self, fleet: FleetState) -> bool:
-        """Return whether the running voters on this side could make the next attempt final."""
-        voters = fleet.evidence.pending_voters | fleet.evidence.admitted_voters
-        voters |= self._supervisor.blocked_leaders.find_blocked_voters()
-        return not self._epoch.registry.find_shortfall(voters, self._settings)
-
-    def _compute_split_timeout(self, fleet: FleetState, drops_votes: bool) -> float:
+    def _compute_split_timeout(self) -> float:
         """The layout's servers are running, and only outbound-only peers link them to this one.
 
         Either side can abort the attempts of the other. So the timeout doubles with each attempt,
-        and is the longest while no vote waits on this side, or the other can finish the round.
+        and is the longest while no vote waits on this side.
         """
         supervisor, doubling_count = self._supervisor, MAX_TIMEOUT_DOUBLING_COUNT
-        evidence, registry = fleet.evidence, self._epoch.registry
-        has_quorum = evidence.vote_count >= registry.compute_quorum(self._settings)
-        has_quorum &= evidence.reachable_count >= registry.compute_decision_quorum(self._settings)
-        blocked_voters = supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted
-        if blocked_voters and not (drops_votes and has_quorum):
+        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted:
             doubling_count = min(self._epoch.attempt - 1, doubling_count)
         return self._timing.leader_abort_timeout_seconds * (1 << doubling_count)
 

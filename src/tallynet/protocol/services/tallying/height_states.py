@@ -10,6 +10,7 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.base import TallyMessage
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
@@ -50,6 +51,7 @@ class HeightStates:
         self,
         environment: Environment,
         detector: FailureDetector,
+        tunnels: Tunnels,
         disk: Disk,
         random: Random,
         history: History,
@@ -60,6 +62,7 @@ class HeightStates:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._detector = detector
+        self._tunnels = tunnels
         self._disk = disk
         self._random = random
         self._history = history
@@ -98,7 +101,7 @@ class HeightStates:
             if (codec := self._labels.fetch_codec(store.epoch.round_number)) is None:
                 return None
             reconstruction = FragmentReconstruction(
-                self._environment, self._detector, self._disk, store, codec
+                self._environment, self._detector, self._tunnels, self._disk, store, codec
             )
             runner = TaskRunner(
                 self._environment,

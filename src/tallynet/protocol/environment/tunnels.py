@@ -1,0 +1,163 @@
+"""Connects two servers through a third peer, the *forwarder*, to carry votes over an abort.
+
+A holder of an aborted attempt may be silent only towards the new holders, while phones or other
+servers reach it. So a search also pings it through those, and uses the first that brings an answer.
+The failure detector ignores these messages: a tunnel gives no peer a role.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.path_checks import PADDING
+from tallynet.protocol.environment.tunnel_cipher import TunnelCipher
+from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.dispersal import EvidenceReply, EvidenceRequest
+from tallynet.protocol.messages.links import Ping, Pong, TunnelFrame
+from tallynet.protocol.messages.tallying import FragmentsReply, FragmentsRequest
+from tallynet.protocol.records.registry import Registry
+
+# The pings of one interval are divided among the silent servers.
+PINGS_PER_INTERVAL = 32
+MIN_PINGS_PER_SERVER = 2
+# The interval is this share of the duration of the silence, up to the carry timeout.
+PING_BACKOFF_SHARE = 0.5
+
+_REQUEST_TYPES = (EvidenceRequest, FragmentsRequest)
+_PAYLOAD_TYPES = (*_REQUEST_TYPES, EvidenceReply, FragmentsReply)
+
+
+@dataclass
+class _Tunnel:
+    forwarder: int | None = None
+    receive_time: float = -math.inf
+    ping_time: float = -math.inf  # of the next pings
+    silence_time: float = math.inf  # of the first unanswered ping
+    tried_forwarders: set[int] = field(default_factory=set)
+
+
+class Tunnels:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        cipher: TunnelCipher,
+        get_height: Callable[[], int],
+        get_registry: Callable[[], Registry],
+        tag_message: Callable[[Message], Message],
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._cipher = cipher
+        self._get_height = get_height
+        self._get_registry = get_registry
+        self._tag_message = tag_message
+        self._tunnels: defaultdict[int, _Tunnel] = defaultdict(_Tunnel)  # by remote server
+
+    def probe_servers(self, servers: PeerSet) -> PeerSet:
+        """Ping the suspected `servers` through forwarders. Call it on every tick of a wait.
+
+        Return those that have a tunnel, or whose pings have not timed out yet.
+        """
+        servers &= self._detector.suspected & self._get_registry().servers
+        count = max(MIN_PINGS_PER_SERVER, PINGS_PER_INTERVAL // max(1, len(servers)))
+        return PeerSet.from_indices([peer for peer in servers if self._probe_server(peer, count)])
+
+    def watch_tunnel(self, server: int) -> bool:
+        """Return whether the suspected `server` has a tunnel, and keep checking that it works."""
+        tunnel = self._tunnels.get(server)
+        if tunnel is None or tunnel.forwarder is None or server not in self._detector.suspected:
+            return False
+        return self._probe_server(server, MIN_PINGS_PER_SERVER)
+
+    def discard_failed_probes(self) -> None:
+        """Have each server without a tunnel probed again, with a new timeout."""
+        for server in [peer for peer, item in self._tunnels.items() if item.forwarder is None]:
+            del self._tunnels[server]
+
+    def handle_new_height(self) -> None:
+        self._tunnels.clear()
+
+    def route_message(self, peer: int, message: Message) -> tuple[int, Message]:
+        """Return the next hop of an outgoing `message` for `peer`, and what to send to it."""
+        tunnel = self._tunnels.get(peer)
+        if tunnel is None or tunnel.forwarder is None or type(message) not in _PAYLOAD_TYPES:
+            return peer, message
+        detector = self._detector
+        if peer not in detector.suspected and detector.was_heard_since(peer, tunnel.receive_time):
+            return peer, message
+        return tunnel.forwarder, self._build_frame(peer, message)
+
+    def receive_frame(self, sender: int, frame: TunnelFrame) -> Message | None:
+        """Forward or decrypt `frame`. Return its message if that needs a handler of this peer."""
+        registry = self._get_registry()
+        if frame.source not in registry.servers or frame.destination not in registry.servers:
+            return None  # the sender can have the registry of another height
+        if frame.destination != self._index:
+            if sender == frame.source:
+                frame = replace(frame, height=self._get_height())
+                self._outbox.send_message(frame.destination, frame)
+            return None
+        message = self._cipher.decrypt_frame(registry.members[frame.source].public_key, frame)
+        if type(message) is Ping:  # the padding shows that the path can carry fragments
+            pong = Pong(self._get_height(), padding=PADDING)
+            self._outbox.send_message(sender, self._build_frame(frame.source, pong))
+            return None
+        tunnel, now = self._tunnels[frame.source], self._clock.now
+        is_confirmed = tunnel.forwarder is not None and tunnel.silence_time == math.inf
+        if type(message) in _REQUEST_TYPES or not is_confirmed:
+            tunnel.forwarder = sender
+        tunnel.receive_time, tunnel.silence_time = now, math.inf
+        tunnel.ping_time = now + self._timing.ping_interval_seconds
+        if type(message) not in _PAYLOAD_TYPES:
+            return None
+        self._outbox.count_mark(Mark.MESSAGE_TUNNELED)
+        return message
+
+    def _probe_server(self, server: int, ping_count: int) -> bool:
+        tunnel, timing, now = self._tunnels[server], self._timing, self._clock.now
+        if self._detector.was_heard_since(server, tunnel.silence_time):  # this is a new outage
+            tunnel.silence_time, tunnel.ping_time = math.inf, now
+        if now >= tunnel.ping_time:
+            forwarders = [] if tunnel.forwarder is None else [tunnel.forwarder]
+            if not forwarders or tunnel.silence_time < math.inf:
+                forwarders += self._select_forwarders(tunnel, ping_count)
+            frame = self._build_frame(server, Ping(self._get_height()))
+            for forwarder in dict.fromkeys(forwarders):
+                self._outbox.send_message(forwarder, frame)
+            tunnel.silence_time = min(tunnel.silence_time, now)
+            interval = PING_BACKOFF_SHARE * (now - tunnel.silence_time)
+            interval = min(interval, timing.carry_timeout_seconds)
+            tunnel.ping_time = now + max(interval, timing.ping_interval_seconds)
+        timeout = timing.demand_lease_seconds
+        if tunnel.forwarder is None:
+            timeout = timing.dial_timeout_seconds
+        if has_timed_out := self._clock.check_deadline(tunnel.silence_time + timeout):
+            tunnel.forwarder = None
+        return not has_timed_out
+
+    def _select_forwarders(self, tunnel: _Tunnel, count: int) -> list[int]:
+        """Return the untried peers that were heard last, which are probably connected."""
+        peers, registered = self._detector.list_heard_peers(), self._get_registry().indices
+        untried = (p for p in peers if p in registered and p not in tunnel.tried_forwarders)
+        forwarders = list(itertools.islice(untried, count))
+        tunnel.tried_forwarders.update(forwarders)
+        if next(untried, None) is None:
+            tunnel.tried_forwarders.clear()
+        return forwarders
+
+    def _build_frame(self, server: int, message: Message) -> TunnelFrame:
+        public_key = self._get_registry().members[server].public_key
+        message = self._tag_message(message)
+        return self._cipher.encrypt_message(public_key, self._index, server, message)

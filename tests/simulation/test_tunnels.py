@@ -1,0 +1,126 @@
+"""Votes are carried over from holders that the new holders reach only through other peers."""
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.dispersal import CellView
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    run_round,
+    start_peers,
+    submit_votes,
+)
+from tests.simulation.test_carry_over import abort_attempt, cut_links, start_fleet
+
+PEER_COUNT = 17
+OFFLINE_VOTERS = {14, 15, 16}
+
+
+def start_split_servers(holders, omitted):
+    """Return a simulation whose layout has only `holders`, and the phones that stay online."""
+    server_count = len(holders) + len(omitted)
+    simulation, _, _ = start_fleet(server_count, 0, PEER_COUNT - server_count)
+    simulation.stop_peers(omitted)
+    run_round(simulation, [*holders, *range(server_count, PEER_COUNT)])
+    cut_links(simulation, omitted, holders)
+    start_peers(simulation, omitted)
+    return simulation, list(range(server_count, min(OFFLINE_VOTERS)))
+
+
+def admit_offline_votes(simulation):
+    def is_acknowledged():
+        return not any(simulation.clients[voter].is_waiting for voter in OFFLINE_VOTERS)
+
+    submit_votes(simulation, OFFLINE_VOTERS)
+    simulation.wait_until(is_acknowledged, TIMEOUT_SECONDS, "the acknowledgements")
+    simulation.stop_peers(OFFLINE_VOTERS)
+    assert simulation.chain.epoch.attempt == 1
+
+
+def wait_for_abort(simulation):
+    simulation.wait_until(lambda: simulation.chain.epoch.attempt > 1, TIMEOUT_SECONDS, "the abort")
+
+
+def wait_for_participants(simulation, round_number=2):
+    return set(simulation.wait_for_round(round_number, 180).counted)
+
+
+@pytest.mark.parametrize("phone_count", [4, 9], ids=["needs_offline_votes", "has_running_quorum"])
+def test_quorum_that_needs_the_omitted_servers_keeps_the_offline_votes(phone_count):
+    simulation, phones = start_split_servers([4], range(4))
+    admit_offline_votes(simulation)
+    submit_votes(simulation, voters := {*range(4), *phones[:phone_count]})
+
+    assert wait_for_participants(simulation) == voters | OFFLINE_VOTERS
+
+
+@pytest.mark.parametrize(("holders", "omitted"), [([0], [1, 2]), ([0, 1], [2])])
+def test_abort_before_any_phone_knows_of_the_offline_votes_keeps_them(holders, omitted):
+    simulation, phones = start_split_servers(holders, omitted)
+    submit_votes(simulation, omitted)
+    simulation.scheduler.advance_time(20)
+    simulation.network.lost_types = {CellView}  # it announces the vote count
+    admit_offline_votes(simulation)
+    wait_for_abort(simulation)
+    simulation.network.lost_types = set()
+    submit_votes(simulation, phones)
+
+    assert wait_for_participants(simulation) >= OFFLINE_VOTERS
+
+
+def test_carry_over_finds_the_only_phone_that_reaches_the_holder():
+    simulation, phones = start_split_servers([4], range(4))
+    admit_offline_votes(simulation)
+    submit_votes(simulation, range(4))
+    wait_for_abort(simulation)
+    cut_links(simulation, [4], phones[:-1])
+    submit_votes(simulation, phones)
+
+    assert wait_for_participants(simulation) >= OFFLINE_VOTERS
+
+
+def test_holder_that_returns_behind_partial_links_before_the_close_supplies_its_votes():
+    simulation, phones = start_split_servers([4], range(4))
+    admit_offline_votes(simulation)
+    cut = simulation.cut_off_peers([4])
+    submit_votes(simulation, range(4))
+    wait_for_abort(simulation)
+    simulation.scheduler.advance_time(300)
+    simulation.network.remove_cut(cut)
+    submit_votes(simulation, phones)
+
+    assert wait_for_participants(simulation) >= OFFLINE_VOTERS
+
+
+def abort_without_old_holders(is_for_membership):
+    """Return the simulation, the offline voter, the cut of its old holders, and its new cell."""
+    simulation, servers, (voter, *phones) = start_fleet(12, 3, holders_per_cell=3)
+    old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
+    others = set(servers) - set(old_holders)
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, *phones])
+    cut = cut_links(simulation, old_holders, others)
+    if is_for_membership:
+        abort_attempt(simulation, min(others))
+    submit_votes(simulation, others)
+    wait_for_abort(simulation)
+    return simulation, voter, cut, simulation.chain.epoch.layout.get_cell(voter)
+
+
+@pytest.mark.parametrize("is_for_membership", [False, True])
+def test_server_of_another_cell_forwards_the_votes_of_the_old_holders(is_for_membership):
+    simulation, voter, cut, cell = abort_without_old_holders(is_for_membership)
+    cut.destinations &= cell.voters
+
+    assert voter in wait_for_participants(simulation, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-50: a tunnel has one forwarder")
+def test_vote_is_carried_over_from_holders_that_are_three_hops_away():
+    simulation, voter, cut, cell = abort_without_old_holders(is_for_membership=False)
+    forwarder = max(cut.destinations - cell.voters)
+    cut.destinations -= PeerSet.from_indices([forwarder])
+    cut_links(simulation, [forwarder], cell.holders)
+
+    assert voter in wait_for_participants(simulation, 1)
