@@ -65,9 +65,9 @@ def record_messages(simulation, message_type):
     return records
 
 
-def start_voting(members=PEER_COUNT):
+def start_voting(members=PEER_COUNT, seed=0):
     """Return the simulation, its only cell, and the voters other than the last holder."""
-    simulation = start_network(members, FIXED_RATES, straggler_timeout_seconds=400)
+    simulation = start_network(members, FIXED_RATES, seed, straggler_timeout_seconds=400)
     (cell,) = simulation.chain.epoch.layout.cells
     return simulation, cell, [voter for voter in cell.voters if voter != cell.holders[-1]]
 
@@ -343,8 +343,9 @@ def test_poll_without_a_quorum_starts_again_with_the_suspicions_of_the_cells():
     assert any(item.unreachable & PeerSet.from_indices(lost_peers) for _, _, item in requests)
 
 
-def test_leader_redirects_no_fragment_while_the_first_holders_return():
-    simulation, cell, _ = start_voting()
+def run_staggered_heal(seed):
+    """Return the cell, and each (fragment index, holder) that a leader requests after the heal."""
+    simulation, cell, _ = start_voting(seed=seed)
     leader = next(cell.iterate_leaders(2))
     others = [peer for peer in cell.holders if peer != leader]
     first_cut, second_cut = map(simulation.cut_off_peers, (others[:4], others[4:13]))
@@ -357,8 +358,18 @@ def test_leader_redirects_no_fragment_while_the_first_holders_return():
         simulation.scheduler.advance_time(0.6)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
 
-    placements = [item for _, _, request in requests for item in request.placements.items()]
+    return cell, [item for _, _, request in requests for item in request.placements.items()]
+
+
+def test_leader_redirects_no_fragment_while_the_first_holders_return():
+    cell, placements = run_staggered_heal(seed=0)
     assert placements
+    assert all(holder == cell.holders[index] for index, holder in placements)
+
+
+@pytest.mark.parametrize("seed", range(1, 17))
+def test_returned_holder_that_takes_the_lead_redirects_no_fragment(seed):
+    cell, placements = run_staggered_heal(seed)
     assert all(holder == cell.holders[index] for index, holder in placements)
 
 

@@ -128,6 +128,9 @@ class FailureDetector:
         time = self._impaired_times.get(peer, -math.inf)
         return self._clock.now < time + self._timing.return_window_seconds
 
+    def has_returned_since(self, peer: int, time: float) -> bool:
+        return self._return_times.get(peer, -math.inf) >= time
+
     def has_failed_since(self, peer: int, time: float) -> bool:
         return self._failure_times.get(peer, -math.inf) >= time
 

@@ -256,7 +256,8 @@ class CellLeader:
         proposed, is_blocked = self._log.proposed, self._log.is_blocked
         if proposed is None or is_blocked:
             self._presence.expire_views()
-        if is_blocked:  # holders return one by one, and each redirection causes a restore later
+        # Holders return one by one, and each redirection causes a restore later.
+        if is_blocked or self._has_stale_suspicions():
             self._redirection_time = self._clock.now + self._timing.receipt_timeout_seconds
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
@@ -267,6 +268,13 @@ class CellLeader:
             self._start_next_batch()
         elif self._stage is ClosingStage.OPEN:  # phase 1 is slow on new connections
             self._migrations.request_votes(self._log.read_accepted_admissions(), self._claims)
+
+    def _has_stale_suspicions(self) -> bool:
+        """Return whether this peer has just taken the role, perhaps only for a healed partition."""
+        start_time = self._clock.now - self._timing.receipt_timeout_seconds
+        return self._voting_time >= start_time and any(
+            self._detector.has_returned_since(holder, start_time) for holder in self._cell.holders
+        )
 
     def _add_announcement(self, voter: int, vote_id: VoteId) -> None:
         if not self._list_pending_voters():
