@@ -102,7 +102,7 @@ SEEDED_BUGS = {
     ),
     "vote_is_acknowledged_before_fsync": SeededBug(
         {"durability"},
-        [Patch(Voter.submit_vote, " and self._synced_digest == vote.digest", "")],
+        [Patch(Voter.submit_vote, "== vote_id and is_synced:", "== vote_id:")],
         has_stalled_voters,
     ),
     "vote_is_acknowledged_before_commit": SeededBug(

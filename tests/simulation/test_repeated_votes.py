@@ -248,3 +248,14 @@ def test_answer_for_a_final_round_survives_an_immediate_crash(values, expected_s
     start_peers(simulation, [voter])
     simulation.cut_off_peers([voter])
     assert wait_for_answer(simulation, voter, values) is expected_state
+
+
+def test_vector_from_a_lost_disk_is_acknowledged_only_after_its_fsync():
+    simulation, voter = start_with_voter()
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+
+    assert poll_vote(simulation, voter, FIRST) is VoteState.PENDING
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
