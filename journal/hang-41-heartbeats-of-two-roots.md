@@ -39,5 +39,5 @@ A lost quorum shows 2 s later for each level of the tree.
 **Tests.** The tests in `tests/simulation/test_split_cells.py` of peers that report a quorum; one test of what is left is expected to fail.
 
 Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
-`test_leader_redirects_no_fragment_while_the_first_holders_return` still fails if only their random draw is kept, so it depends on the random
-sequence. The cause of that redirection was not traced.
+`test_leader_redirects_no_fragment_while_the_first_holders_return` still failed if only their random draw was kept;
+[its cause](redirection-after-a-heal.md) was another one.

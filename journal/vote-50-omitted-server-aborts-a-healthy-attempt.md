@@ -1,25 +1,45 @@
-# vote-50: a server that reached only the phones aborted a healthy attempt, which dropped acknowledged votes
+# vote-50: a server that reached only the phones aborted an attempt, which dropped acknowledged votes
 
 ## Found
 
-The tester of servers, a model. The fixes of ret-31 and hang-42 had caused it together.
+The tester of servers, a model. The fixes of ret-31 and hang-42 had exposed it together.
 
 ## Cause
 
-The phones connect to a server that the layout omits, so its own polls find a quorum. It aborted the attempt for its own return, or
-for its own vote after 30 s. That abort listed the running holders as unreachable, which excused them in the carry-over.
+The phones connect to a server that the layout omits, so its own polls find a quorum, and it can abort. The carry-over excused each old
+holder that was silent towards the new holders, although it was running and other peers reached it. Any abort had that flaw: in the
+simulator also among 12 servers, of which only those of other cells reached the old holders.
 
 ## Fix
 
-A return causes an abort only if the poll reaches most holders. For the other causes, each outbound-only peer now states its own vote
-and the highest count that a leader has announced. If the phones still reach the layout's servers, and more votes are admitted than
-the responders would repeat, the omitted side aborts only once its running voters are a quorum. It waits 960 s if the other side can finish the round.
+A search that lacks an old holder pings it through other peers, and then fetches its log entries and fragments through one that has
+brought an answer (`environment/tunnels.py`). The leader excuses no holder while such a tunnel works, or before the pings have timed out.
+It pings again before the close. A phone must not read other votes, so the two servers encrypt with a key from their registered keys.
 
-Cost: such a side cannot count the votes of intermittent peers, so it may wait for more votes. A quorum that needs its votes still
-drops those of offline voters, and so can an abort within seconds of the first acknowledgement, before the count has reached a phone.
+A server's return still causes an abort only if the poll reaches most holders, since that abort is optional.
 
-Failed: waiting 960 s whenever the other side had a quorum of votes. On real peers, that side reached too few acceptors to decide.
+## Failed
 
-## Test
+- Waiting 960 s whenever the other side had a quorum of votes. On real peers, that side reached too few acceptors to decide.
+- a1bf48b had the phones report the leaders' vote counts, and delayed the abort until the running voters were a quorum. On real peers,
+  it dropped 4 of 4 votes once they were, and 3 of 3 that were acknowledged a second before the abort. It also caused
+  [hang-72](hang-72-abort-waits-for-running-voters.md), and is removed.
 
-`tests/simulation/test_outages.py`: `test_server_that_reaches_only_phones_drops_no_acknowledged_vote`.
+No rule for aborts can work. If a connected quorum has voted and the holders' side cannot decide, the round must finish without a link to
+the holders, so the votes must pass through a third peer.
+
+## Cost
+
+If most holders of a cell have stopped, each searcher waits 6 s for the pings once, and so does the close. Up to three searchers do so in turn.
+While they stay silent, the leader sends 32 pings a minute, or 2 for each if that is more. A forwarding phone receives and sends each
+carried vote. An omitted server's own vote again causes an abort after 30 s, as described in hang-42.
+
+## Left
+
+A tunnel has one forwarder, and a searcher tries about 96 pairs of forwarder and holder within the timeout. So the votes of offline voters
+are still dropped if their holders are three hops away, or if only a few peers of a large fleet reach them. Such holders are cut off from nearly
+all of the connected quorum. Finding every path needs a flood of the fleet after each real loss of holders; that was not tried.
+
+## Tests
+
+`tests/simulation/test_tunnels.py`, in which the test of three hops is expected to fail, and `tests/protocol/test_tunnel_security.py`.

@@ -124,3 +124,15 @@ def test_vote_is_carried_over_from_holders_that_are_three_hops_away():
     cut_links(simulation, [forwarder], cell.holders)
 
     assert voter in wait_for_participants(simulation, 1)
+
+
+def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder():
+    simulation, (holder, *servers), phones = start_fleet(3, 11, outbound_only_count=2)
+    simulation.stop_peers(servers)
+    cut_links(simulation, [holder], servers + phones[6:])
+    admit_votes(simulation, [holder, 3, 4, *phones[:6]])
+    simulation.stop_peers(phones[:6])
+    start_peers(simulation, servers)
+    submit_votes(simulation, servers + phones[6:])
+
+    assert wait_for_participants(simulation, 1) >= {holder, *phones[:6]}
