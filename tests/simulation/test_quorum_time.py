@@ -2,9 +2,13 @@
 
 import pytest
 
+from tallynet.protocol.messages.dispersal import AdmitRequest, CellView
+from tallynet.protocol.messages.reports import CloseRequest
 from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
+    count_sent_messages,
+    deliver_message,
     get_status,
     start_network,
     start_peers,
@@ -58,3 +62,19 @@ def test_other_servers_supply_the_quorum_time(monkeypatch, peer_count, is_restar
     simulation.wait_for_round(1, 80)
 
     assert simulation.chain.decisions[-1].quorum_time == pytest.approx(quorum_time, abs=5)
+
+
+@pytest.mark.parametrize(("quorum_time", "expected_view_count"), [(None, 1), (1e9, 0)])
+def test_leader_answers_no_correction_with_its_outdated_view(quorum_time, expected_view_count):
+    """That view would cause the next correction, until the proposer has announced the time."""
+    simulation = start_network(5, FIXED_RATES)
+    leader = get_status(simulation, 0).cell_leader
+    admit_votes(simulation, [leader])
+    simulation.scheduler.advance_time(20)
+    simulation.network.lost_types = {CloseRequest, CellView}
+    counts = count_sent_messages(simulation)
+    request = AdmitRequest(simulation.chain.epoch.height, None, quorum_time=quorum_time)
+    deliver_message(simulation, (leader + 1) % 5, leader, request)
+    simulation.scheduler.advance_time(1)
+
+    assert counts[CellView] == expected_view_count

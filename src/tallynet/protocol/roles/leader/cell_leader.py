@@ -159,7 +159,8 @@ class CellLeader:
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.vote_id is None:
             self._take_role()
-            if self._last_progress is not None:
+            # The view that `quorum_time` corrects would cause the same request again.
+            if self._last_progress is not None and request.quorum_time is None:
                 self._outbox.send_message(sender, self._last_progress)
             return
         if sender not in self._cell.voters:
