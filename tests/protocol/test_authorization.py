@@ -59,7 +59,7 @@ TYPES_BY_ROLES = [
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
         " ReceiptRequest CellView SlotFree EvidenceRequest TaskRefusal"
-        " FragmentsRequest RestoreRequest TaskResult",
+        " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}

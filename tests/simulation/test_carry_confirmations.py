@@ -2,13 +2,17 @@
 
 import pytest
 
+from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
     list_running_peers,
     run_round,
+    start_network,
     start_peers,
 )
 from tests.simulation.test_maintenance import start_servers_and_phones
@@ -85,3 +89,43 @@ def test_old_holder_that_stops_after_the_carry_over_leaves_no_round_missing():
     simulation.stop_peers([0])
     simulation.scheduler.advance_time(60)
     assert not is_round_missing(simulation, list_running_peers(simulation))
+
+
+def abort_by_joins(server_count, join_count, holders_per_cell, voter_offset=0):
+    """Return the simulation just after the abort, a stopped voter, and the holders of its vote."""
+    member_count = server_count + 4
+    members = [build_member(i, is_intermittent=i >= server_count) for i in range(member_count)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)
+    voter, epoch = server_count + voter_offset, simulation.chain.epoch
+    admit_votes(simulation, [voter])
+    simulation.stop_peers(range(server_count, member_count))
+    joined = range(member_count, member_count + join_count)
+    for peer in joined:
+        simulation.add_node(build_member(peer))
+    simulation.network.lost_types.add(AdmitRequest)  # no leader of the next attempt is activated
+    simulation.start_peers(joined)
+    simulation.wait_for_catch_up(joined, 10 * TIMEOUT_SECONDS)
+    return simulation, voter, epoch.layout.get_cell(voter).holders
+
+
+@pytest.mark.parametrize(
+    ("server_count", "join_count", "holders_per_cell", "voter_offset"),
+    [(17, 28, 96, 0), *((12, 7, 3, offset) for offset in range(4))],
+)
+def test_old_holders_stop_during_the_carry_over_of_a_larger_network(
+    server_count, join_count, holders_per_cell, voter_offset
+):
+    simulation, voter, holders = abort_by_joins(
+        server_count, join_count, holders_per_cell, voter_offset
+    )
+    servers = list_running_peers(simulation)
+    simulation.stop_peers(holders)
+    simulation.network.lost_types.clear()
+    check_round_stays_missing(simulation, list_running_peers(simulation), 40)
+    start_peers(simulation, holders)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+    for holder in holders[:3]:
+        lose_disks(simulation, [holder])
+        wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert voter in run_round(simulation, servers).counted

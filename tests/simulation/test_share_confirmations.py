@@ -2,15 +2,17 @@
 
 import pytest
 
-from tallynet.protocol.messages.tallying import RestoreRequest
+from tallynet.protocol.messages.tallying import FragmentsReply, RestoreRequest
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     count_sent_messages,
     get_status,
+    list_running_peers,
     run_round,
     start_peers,
+    synchronize_unix_clocks,
 )
 from tests.simulation.test_maintenance import start_servers_and_phones
 
@@ -77,6 +79,27 @@ def test_server_with_a_new_disk_fails_during_its_repair():
     assert get_status(simulation, 1).first_missing_round == 1
     simulation.stop_peers([1])
     check_missing_until_return(simulation, [1])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_new_disk_stays_unconfirmed_after_a_decision_omits_its_server(is_restarted, monkeypatch):
+    simulation = start_servers_and_phones(4, 3)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    run_round(simulation, range(7))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.wipe_peer(3)
+    simulation.network.lost_types.add(FragmentsReply)
+    simulation.start_peers([3])
+    simulation.wait_until(
+        lambda: get_status(simulation, 0).first_missing_round == 1, TIMEOUT_SECONDS, "the new disk"
+    )
+    simulation.stop_peers([3])
+    simulation.network.lost_types.clear()
+    run_round(simulation, list_running_peers(simulation))
+    if is_restarted:
+        simulation.stop_peers(range(3))
+        start_peers(simulation, range(3))
+    check_missing_until_return(simulation, [3])
 
 
 def test_server_that_fails_after_its_repair_leaves_no_round_missing():

@@ -215,7 +215,10 @@ def print_status(selection: Cluster, as_json: bool) -> None:
             click.echo(f"Peer {peer.index}: {peer.error}")
         elif peer.state == "ready" and peer.status and peer.status.first_missing_round:
             round_number = peer.status.first_missing_round
-            click.echo(f"Peer {peer.index}: still copying round {round_number}; replace no disk.")
+            click.echo(
+                f"Peer {peer.index}: still copying round {round_number}, "
+                "or waiting for another server's share of it; replace no disk."
+            )
     _print_lost_rounds([peer.status for peer in status.peers if peer.status])
     state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")

@@ -46,6 +46,8 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import (
     AttendanceReply,
     AttendanceRequest,
+    LogVersionReply,
+    LogVersionRequest,
     SettlementReply,
     SettlementRequest,
 )
@@ -67,6 +69,7 @@ from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
 from tallynet.protocol.roles.holder.carry_confirmations import CarryConfirmations
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
+from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
 from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
@@ -234,6 +237,16 @@ class Attempt:
             self.holder,
             self.cell_leader.find_settled_voters,
         )
+        self._log_confirmations = LogConfirmations(
+            environment,
+            detector,
+            disk,
+            cell,
+            store,
+            cell_acceptor,
+            repair.has_open_fragments,
+            repair.repair_open_attempt,
+        )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self._confirmations = ConfirmationExchange(
             environment, detector, disk, random, epoch, finality, heartbeats.list_parents
@@ -256,8 +269,10 @@ class Attempt:
             CarryReply: self.cell_leader.handle_carry_reply,
             SettlementRequest: self._carry_confirmations.handle_request,
             SettlementReply: self._carry_confirmations.handle_reply,
+            LogVersionRequest: self._log_confirmations.handle_request,
+            LogVersionReply: self._log_confirmations.handle_reply,
             CellRequest: self.holder.handle_request,
-            CellReply: self.cell_leader.handle_log_reply,
+            CellReply: self._handle_log_reply,
             CellClosed: self.holder.handle_closed,
             CellReport: self._route_report,
             CloseRequest: self._route_close_request,
@@ -294,7 +309,7 @@ class Attempt:
         is_holder = self._index in self.cell.rule.members
         is_carrying = self.cell_leader.is_leading and self.cell_leader.is_carrying
         is_incomplete = is_holder and (self._repair_time is not None or is_carrying)
-        is_incomplete |= self._carry_confirmations.is_pending
+        is_incomplete |= self._carry_confirmations.is_pending or self._log_confirmations.is_pending
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
     def describe_disk(self) -> str:
@@ -343,6 +358,7 @@ class Attempt:
         self._probe_successors()
         self._migration.check_timeouts()
         self._carry_confirmations.check_timeouts()
+        self._log_confirmations.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
         self._forwarder.check_timeouts(self._router, self.cell.index)
@@ -475,6 +491,10 @@ class Attempt:
     def _handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self.holder.handle_fragments(sender, message)
         self._disperser.record_fragments(message.fragments)
+
+    def _handle_log_reply(self, sender: int, message: CellReply) -> None:
+        self._log_confirmations.handle_acceptor_reply(sender, message.reply)
+        self.cell_leader.handle_log_reply(sender, message)
 
     def _handle_view(self, sender: int, view: CellView) -> None:
         if view.status is not None:

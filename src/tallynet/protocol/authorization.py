@@ -220,6 +220,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     monitoring.AttendanceReply: Sender.is_proposer,
     monitoring.SettlementRequest: Sender.is_server,
     monitoring.SettlementReply: Sender.is_server,
+    monitoring.LogVersionRequest: Sender.is_cell_holder,
+    monitoring.LogVersionReply: Sender.is_cell_holder,
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,

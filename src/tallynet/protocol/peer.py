@@ -168,11 +168,18 @@ class Peer:
             self._catch_up.handle_higher_height,
         )
         self._membership = MembershipAgent(environment, detector, verifier, history)
-        self._repair = Repair(
-            environment, detector, disk, history, self._freshness, self._labels, self._height_states
-        )
         self._meter = UplinkMeter(environment, detector, random, history)
         self._heartbeats = Heartbeats(environment, detector, random, history)
+        self._repair = Repair(
+            environment,
+            detector,
+            disk,
+            history,
+            self._freshness,
+            self._labels,
+            self._height_states,
+            self._heartbeats.find_unreachable_peers,
+        )
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
         # Of this height, while the proposal is missing.
         self._chosen_hash = disk.read_row(Key(Table.CHOSEN, history.height))

@@ -1,8 +1,10 @@
 """What peers tell each other for the operator's sake. No decision depends on it."""
 
-from tallynet.consensus.messages import Natural
+from tallynet.consensus.messages import Ballot, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
+
+LogVersion = tuple[Ballot, Natural]
 
 
 class Heartbeat(Message, tag=90):
@@ -48,11 +50,24 @@ class ShareReply(Message, tag=95):
 
 
 class SettlementRequest(AttemptMessage, tag=96):
-    pass
+    voters: PeerSet  # with a vote in a log of an aborted attempt
 
 
 class SettlementReply(AttemptMessage, tag=97):
     """About the votes of the aborted attempts; see carry_confirmations.py."""
 
-    has_unsettled_votes: bool  # in the sender's logs
-    settled_voters: PeerSet  # empty unless the sender leads the recipient's cell
+    unsettled_voters: PeerSet  # of the sender's logs
+    settled_voters: PeerSet  # of the request
+    is_confirmed: bool  # the old cells that the sender monitors have no unsettled vote
+
+
+class LogVersionRequest(AttemptMessage, tag=98):
+    """About the cell's log and fragments of the open attempt; see log_confirmations.py."""
+
+    version: LogVersion  # that awaits confirmations
+    is_delegated: bool  # the recipient is to poll the holders
+
+
+class LogVersionReply(AttemptMessage, tag=99):
+    stored_version: LogVersion  # on the sender's fsynced disk, with its fragment of each vote
+    confirmed_version: LogVersion  # stored by enough holders

@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.layout import Cell, Layout
 from tallynet.protocol.placement.placement import TOLERATED_LOSS_PERCENT, count_required_fragments
 from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 
@@ -35,9 +35,21 @@ def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
     return 2 * len(layout.repairers & peers) > len(layout.repairers)
 
 
+def count_tolerated_holders(layout: Layout, cell: Cell) -> int:
+    """Return how many holders of `cell` the tolerated loss can take."""
+    holder_count = len(cell.holders)
+    return min(_count_tolerated_losses(layout, holder_count), holder_count - cell.slice_count)
+
+
+def count_required_holders(layout: Layout, cell: Cell) -> int:
+    """Return how many holders must store their fragment for a vote to have its margin."""
+    count = cell.slice_count + count_tolerated_holders(layout, cell)
+    return min(count, cell.required_fragment_count)
+
+
 def _count_tolerated_losses(layout: Layout, server_count: int) -> int:
     loss_count = min(
-        len(layout.fleet_rule.members) * TOLERATED_LOSS_PERCENT // 100,
+        len(layout.fleet_rule.members) * TOLERATED_LOSS_PERCENT // 100 // len(layout.cells),
         server_count * MAX_SERVER_LOSS_PERCENT // 100,
     )
     return min(max(1, loss_count), server_count - 1)

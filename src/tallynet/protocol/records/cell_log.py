@@ -22,12 +22,15 @@ class CellEntry(Struct, frozen=True, array_like=True):
 
     admissions: Admissions
     is_close: bool = False
+    is_partial: bool = False  # a vote has the receipts of too few holders for its margin
 
 
 class CellState:
     def __init__(self, entries: Iterable[bytes] = ()) -> None:
         self.admissions: Admissions = {}
         self.is_closed = False
+        self.partial_length = 0  # of the log, up to its last partial entry
+        self._length = 0
         for entry in entries:
             self.apply_entry(entry)
 
@@ -43,6 +46,9 @@ class CellState:
         }
         self.admissions.update(added)
         self.is_closed = entry.is_close
+        self._length += 1
+        if entry.is_partial:
+            self.partial_length = self._length
         return added
 
 

@@ -2,25 +2,23 @@
 
 A server knows that of the votes in its own logs: each is *settled* once the open attempt admits it,
 or once every old holder has answered the leader's search. A server that stops reports nothing, so
-the holders of the open attempt also wait for half of the old holders to confirm that their votes
-are settled. A commit is on a majority, which includes one of them. Only the status depends on this.
+one cell of the open attempt *monitors* each old cell. Its leader collects the unsettled voters of
+half of the old holders, and asks the leaders of those voters; its other holders ask that leader.
+A commit is on a majority, which includes one of that half. Only the status depends on this.
 """
 
 from collections.abc import Callable
 from functools import cached_property
+from itertools import filterfalse, takewhile
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import SettlementReply, SettlementRequest
-from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.layout import Cell, Layout
 from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
 from tallynet.protocol.roles.holder.holder import Holder
-
-# The requests grow with the square of the holders. Of a larger cell, a holder that still runs
-# almost always has the vote in its own log.
-MAX_POLLED_HOLDER_COUNT = 16
 
 
 class CarryConfirmations:
@@ -50,21 +48,32 @@ class CarryConfirmations:
         self._check_time = self._clock.now
         self._is_waiting = False  # as of the last check
         self._settled_voters = NO_PEERS  # according to any leader of this attempt
-        self._confirmed = PeerSet.from_indices([self._index])  # the logs speak for this peer
+        self._reported_voters = NO_PEERS  # in the logs of other servers
+        self._responders = PeerSet.from_indices([self._index])  # the logs speak for this peer
+        # Whether no vote of the monitored cells is unsettled. Only holders monitor.
+        self._is_confirmed = self._epoch.attempt == 1 or self._index not in cell.rule.members
 
     @property
     def is_pending(self) -> bool:
-        return self._has_unsettled_votes() or bool(self._find_awaited_holders())
+        return bool(self._find_unsettled_voters() or self._find_awaited_holders())
 
     def handle_request(self, sender: int, request: SettlementRequest) -> None:
-        settled = self._find_settled_voters() if sender in self._cell.voters else NO_PEERS
-        reply = SettlementReply(self._epoch.height, self._has_unsettled_votes(), settled)
+        self._settled_voters |= self._find_settled_voters()
+        self._add_reported_voters(request.voters)
+        reply = SettlementReply(
+            self._epoch.height,
+            self._select_unsettled(PeerSet.from_indices(self._logs.read_voters())),
+            request.voters - self._select_unsettled(request.voters),
+            is_confirmed=not self.is_pending,
+        )
         self._outbox.send_message(sender, reply)
 
     def handle_reply(self, sender: int, reply: SettlementReply) -> None:
-        self._settled_voters |= reply.settled_voters & self._cell.voters
-        if not reply.has_unsettled_votes:
-            self._confirmed |= PeerSet.from_indices([sender])
+        self._settled_voters |= reply.settled_voters & self._epoch.registry.indices
+        if sender in self._find_awaited_holders():
+            self._responders |= PeerSet.from_indices([sender])
+            self._add_reported_voters(reply.unsettled_voters)
+        self._is_confirmed |= reply.is_confirmed and sender in self._cell.rule.members
 
     def check_timeouts(self) -> None:
         if self._epoch.attempt == 1 or not self._epoch.is_server(self._index):
@@ -74,36 +83,70 @@ class CarryConfirmations:
                 self._clock.schedule_check(self._check_time)
             return
         self._check_time = self._clock.now + self._timing.tick_interval_seconds
-        peers: list[int | None] = [*self._find_awaited_holders()]
-        if self._has_unsettled_votes():
-            leaders = self._cell.iterate_leaders(self._epoch.height)
-            peers.append(self._detector.find_unsuspected(leaders))
-        self._is_waiting = bool(peers)
-        for peer in dict.fromkeys(peers):
-            self._clock.schedule_check(self._check_time)
-            if peer is not None and self._retries.should_transmit(peer, peer):
-                self._outbox.send_message(peer, SettlementRequest(self._epoch.height))
+        self._is_waiting = self.is_pending
+        if not self._is_waiting:
+            return
+        self._clock.schedule_check(self._check_time)
+        for peer, voters in self._build_requests().items():
+            if self._retries.should_transmit(peer, peer):
+                self._outbox.send_message(peer, SettlementRequest(self._epoch.height, voters))
 
-    def _has_unsettled_votes(self) -> bool:
-        voters = PeerSet.from_indices(self._logs.read_voters()) & self._cell.voters
-        return not all(map(self._holder.is_admitted, voters - self._settled_voters))
+    def _build_requests(self) -> dict[int, PeerSet]:
+        """Return the voters to ask about, by recipient."""
+        requests: dict[int, PeerSet] = {}
+        if awaited := self._find_awaited_holders():
+            leader = self._select_leader(self._cell)
+            peers = awaited if leader is None or leader == self._index else [leader]
+            requests = dict.fromkeys(peers, NO_PEERS)
+        # Only the leader of a monitor asks many cells, which bounds the fan-in of their leaders.
+        remaining = self._find_unsettled_voters()
+        if own_voters := remaining - self._reported_voters:
+            for old_cell in filter(None, (old.get_cell(self._index) for old in self._old_layouts)):
+                if voters := own_voters & old_cell.voters:
+                    cells = self._epoch.layout.cells
+                    leader = self._select_leader(cells[old_cell.index % len(cells)])
+                    if leader is not None and leader != self._index:
+                        requests[leader] = requests.get(leader, NO_PEERS) | voters
+                        remaining -= voters
+        for cell in dict.fromkeys(map(self._epoch.layout.get_cell, remaining)):
+            if cell is not None and (leader := self._select_leader(cell)) is not None:
+                requests[leader] = requests.get(leader, NO_PEERS) | (remaining & cell.voters)
+        return requests
+
+    def _select_leader(self, cell: Cell) -> int | None:
+        leaders = cell.iterate_leaders(self._epoch.height)
+        return self._detector.select_peer(takewhile(self._epoch.is_server, leaders))
+
+    def _add_reported_voters(self, voters: PeerSet) -> None:
+        if added := (voters & self._epoch.registry.indices) - self._reported_voters:
+            self._reported_voters |= added
+            self._is_waiting = True
+            self._clock.schedule_tick()
+
+    def _find_unsettled_voters(self) -> PeerSet:
+        own_voters = PeerSet.from_indices(self._logs.read_voters())
+        return self._select_unsettled(own_voters | self._reported_voters)
+
+    def _select_unsettled(self, voters: PeerSet) -> PeerSet:
+        voters = (voters & self._epoch.registry.indices) - self._settled_voters
+        return PeerSet.from_indices(filterfalse(self._holder.is_admitted, voters))
 
     def _find_awaited_holders(self) -> PeerSet:
         awaited = NO_PEERS
-        for holders in self._old_holders:
-            if 2 * len(holders & self._confirmed) < len(holders):
-                awaited |= holders - self._confirmed
+        for holders in () if self._is_confirmed else self._monitored_holders:
+            if 2 * len(holders & self._responders) < len(holders):
+                awaited |= holders - self._responders
         return awaited
 
     @cached_property
-    def _old_holders(self) -> list[PeerSet]:
-        """The registered holders of each aborted attempt that had a single, small cell."""
-        if self._index not in self._cell.rule.members:
-            return []
-        layouts = (self._history.load_epoch(h).layout for h in self._epoch.aborted_heights)
-        groups = (layout.cells[0].rule.members for layout in layouts if len(layout.cells) == 1)
+    def _monitored_holders(self) -> list[PeerSet]:
+        """The registered holders of each old cell that this peer's cell monitors."""
         return [
-            holders & self._epoch.registry.indices
-            for holders in groups
-            if len(holders) <= MAX_POLLED_HOLDER_COUNT
+            layout.cells[index].rule.members & self._epoch.registry.indices
+            for layout in self._old_layouts
+            for index in range(self._cell.index, len(layout.cells), len(self._epoch.layout.cells))
         ]
+
+    @cached_property
+    def _old_layouts(self) -> list[Layout]:
+        return [self._history.load_epoch(h).layout for h in self._epoch.aborted_heights]

@@ -33,6 +33,7 @@ from tallynet.protocol.messages.reports import (
     ClosingStage,
 )
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.margins import count_required_holders
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,
@@ -377,7 +378,10 @@ class CellLeader:
         if is_close or (batch and (is_due or is_drained)):
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
-            self._log.append_entry(CellEntry(batch, is_close), self._tracker.find_holders(batch))
+            required_count = count_required_holders(self._epoch.layout, self._cell)
+            counts = (self._tracker.count_receipts(*vote) for vote in batch.items())
+            entry = CellEntry(batch, is_close, any(count < required_count for count in counts))
+            self._log.append_entry(entry, self._tracker.find_holders(batch))
 
     def _should_close(self, admissions: Admissions, is_drained: bool) -> bool:
         if self._stage is ClosingStage.FORCED:

@@ -112,6 +112,10 @@ class DispersalTracker:
             h for h, index in self._fragment_indices.items() if bitmap >> index & 1
         )
 
+    def count_receipts(self, voter: int, vote_id: VoteId) -> int:
+        """Return how many holders have reported their own fragment of the vote."""
+        return self._receipts[voter, vote_id].own_bitmap.bit_count()
+
     def request_missing_fragments(self, admitted: Admissions) -> None:
         self._update_placements()
         # A delegate on a slow link disperses its share of the pending votes one after the other.

@@ -7,6 +7,7 @@ removal of a server waits. An outbound-only peer has no share. What is proven lo
 lost, and is no longer missing.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -31,6 +32,7 @@ from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
 from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
 from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
 from tallynet.protocol.roles.maintenance.share_confirmations import ShareConfirmations
+from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -63,6 +65,7 @@ class Repair:
         freshness: Freshness,
         labels: LabelStore,
         height_states: HeightStates,
+        find_unreachable_peers: Callable[[], PeerSet],
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -78,10 +81,15 @@ class Repair:
         self._label_repair = LabelRepair(environment, disk, history, labels)
         self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
         self._backfills = (self._label_repair, self._vote_id_repair)
-        self.confirmations = ShareConfirmations(environment, detector, history)
-        self._queue = RepairQueue(environment, disk, history, freshness, self.confirmations)
+        self.confirmations = ShareConfirmations(environment, detector, disk, history)
+        self.silent_servers = SilentServers(environment, detector, history, find_unreachable_peers)
+        self._queue = RepairQueue(
+            environment, disk, history, freshness, self.confirmations, self.silent_servers
+        )
         self._missed_votes = MissedVotes(environment, disk, history, height_states)
         self._loss_probe = LossProbe(environment, history, height_states)
+        # Whether this process has started with a new disk, and has yet to repair its final rounds.
+        self._is_wiped = freshness.get_acceptor_status(history.height) is AcceptorStatus.WIPED
         self._job: _Job | None = None
         self._fragment_bytes = TRANSFER_BYTES  # the size of the last one that has arrived
         self._fragment_budget = RepairBudget(environment)
@@ -143,6 +151,7 @@ class Repair:
         self._epoch = epoch
         queue.handle_decisions(ended_store)
         self.confirmations.handle_decisions()
+        self.silent_servers.handle_decisions()
         self._vote_id_repair.handle_decisions()
         first_height = history.get_last_height(history.first_retained_round)
         self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
@@ -168,6 +177,10 @@ class Repair:
             self._blocked = {}
         if self._job is not None and self._job.recovery is not None:
             self._end_job()
+
+    def has_open_fragments(self) -> bool:
+        """Return whether this holder has its fragment of each vote in the open attempt's log."""
+        return self._missed_votes.find_missing_round() is None
 
     def repair_open_attempt(self) -> None:
         """Copy the cell's log and this holder's fragments, as after a restart."""
@@ -203,6 +216,9 @@ class Repair:
             self._queue.add_open_height()
         self._queue.examine_heights()
         self.confirmations.check_timeouts()
+        self.silent_servers.check_timeouts()
+        if self._is_wiped:
+            self._is_wiped = self._find_last_stored_round() < self._history.last_final_round
         if self._is_wiped:
             self.confirmations.announce_share(self._build_share_reply)
         if self._job is not None and not self._is_assigned(self._job):
@@ -215,13 +231,11 @@ class Repair:
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
 
-    @property
-    def _is_wiped(self) -> bool:
-        return self._freshness.get_acceptor_status(self._history.height) is AcceptorStatus.WIPED
+    def _find_last_stored_round(self) -> int:
+        return (self.find_missing_round() or self._history.last_final_round + 1) - 1
 
     def _build_share_reply(self) -> ShareReply:
-        missing_round = self.find_missing_round() or self._history.last_final_round + 1
-        return self.confirmations.build_reply(missing_round - 1, self._is_wiped)
+        return self.confirmations.build_reply(self._find_last_stored_round(), self._is_wiped)
 
     def _repeat_lost_heights(self) -> None:
         """Search again: a server may have gained data since it answered that it had none."""

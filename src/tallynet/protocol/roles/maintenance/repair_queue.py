@@ -15,6 +15,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
 from tallynet.protocol.roles.maintenance.share_confirmations import ShareConfirmations
+from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
@@ -35,6 +36,7 @@ class RepairQueue:
         history: History,
         freshness: Freshness,
         confirmations: ShareConfirmations,
+        silent_servers: SilentServers,
     ) -> None:
         self.rounds: dict[int, int] = {}  # by height, in the order of their repair
         # For the heights of `rounds` that are examined: the assignments that are not yet stored.
@@ -46,6 +48,7 @@ class RepairQueue:
         self._history = history
         self._freshness = freshness
         self._confirmations = confirmations
+        self._silent_servers = silent_servers
         self._budget = RepairBudget(environment)
         self._last_round = 0  # the last final one that has been considered
         self._last_height = BOOTSTRAP_HEIGHT
@@ -154,6 +157,7 @@ class RepairQueue:
         cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices)
         stored = {cell: custody.get_stored_fragments(cell) for cell in cells}
         self._confirmations.set_assignments(epoch, stored)
+        self._silent_servers.set_fragment_peers(epoch, (item.values() for item in stored.values()))
         return self._list_missed_assignments(epoch, view).union(
             (cell.index, fragment_index)
             for cell, peers in stored.items()

@@ -2,8 +2,8 @@
 
 A server that lacks its share reports that only while it runs. So the other servers of the same old
 cell report the round too, until it has confirmed its share. The servers pass confirmations on, so
-that one that restarts needs none from a server that has stopped since. Only the status depends on
-this.
+that one that restarts needs none from a server that has stopped since. No decision shows that
+a server has a new disk, so the others store that fact. Only the status depends on this.
 """
 
 from collections.abc import Callable, Mapping
@@ -13,11 +13,16 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.custody import get_repair_view
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.records.serialization import decode_value, encode_value
+
+_KEY = Key(Table.CONFIRMATIONS, 1)  # of the servers with a new disk
 
 
 class _Assignment(NamedTuple):
@@ -35,12 +40,13 @@ class _Assignment(NamedTuple):
 
 class ShareConfirmations:
     def __init__(
-        self, environment: Environment, detector: FailureDetector, history: History
+        self, environment: Environment, detector: FailureDetector, disk: Disk, history: History
     ) -> None:
         self._index = environment.identity.index
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._detector = detector
+        self._disk = disk
         self._history = history
         self._retries = detector.create_retries()
         self._assignments: dict[int, list[_Assignment]] = {}  # by round
@@ -49,7 +55,9 @@ class ShareConfirmations:
         self._first_height = history.height  # an earlier reply is about another share or disk
         self._confirmed_rounds: dict[int, int] = {}  # by server: `ShareReply.last_stored_round`
         self._responders = NO_PEERS
-        self._wiped = NO_PEERS  # according to their replies
+        # By server with a new disk: the last round that it must confirm itself.
+        row = disk.read_row(_KEY)
+        self._wiped_rounds = {} if row is None else decode_value(row, dict[int, int])
         self._awaited: dict[int, PeerSet] | None = None  # by round; None if it must be recomputed
 
     def find_missing_round(self) -> int | None:
@@ -71,8 +79,6 @@ class ShareConfirmations:
         history, view = self._history, get_repair_view(self._history)
         first_round, abort_count = history.first_retained_round, _count_aborts(history.epoch)
         self._assignments = {n: items for n, items in self._assignments.items() if n >= first_round}
-        if abort_count != self._abort_count:
-            self._wiped = NO_PEERS
         if (view, abort_count) != (self._view, self._abort_count):
             self._view, self._abort_count, self._first_height = view, abort_count, history.height
             self._confirmed_rounds, self._responders = {}, NO_PEERS
@@ -84,18 +90,24 @@ class ShareConfirmations:
         return ShareReply(height, last_stored_round, is_wiped, dict(self._confirmed_rounds))
 
     def handle_reply(self, sender: int, reply: ShareReply) -> None:
+        last_round = self._history.last_final_round
+        if reply.is_wiped and reply.last_stored_round < last_round:
+            self._store_wiped_rounds(self._wiped_rounds | {sender: last_round})
         if self._first_height <= reply.height <= self._history.height:
             for peer in self._view.available - self._responders:
                 if (number := reply.confirmed_rounds.get(peer)) is not None:
                     self._confirmed_rounds[peer] = max(number, self._confirmed_rounds.get(peer, 0))
             self._confirmed_rounds[sender] = reply.last_stored_round
             self._responders |= PeerSet.from_indices([sender])
-            self._wiped |= PeerSet.from_indices([sender] if reply.is_wiped else [])
+            if reply.last_stored_round >= self._wiped_rounds.get(sender, 0):
+                self._store_wiped_rounds(
+                    {p: n for p, n in self._wiped_rounds.items() if p != sender}
+                )
             self._awaited = None
             self._clock.schedule_tick()
 
     def announce_share(self, build_reply: Callable[[], ShareReply]) -> None:
-        """Call it on every check while this peer counts as wiped: no decision shows that yet."""
+        """Call it on every check until this peer has repaired its new disk."""
         assignments = (item for items in self._assignments.values() for item in items)
         groups = dict.fromkeys(item.peers for item in assignments if not item.tolerated_count)
         for peer in dict.fromkeys(peer for peers in groups for peer in peers):
@@ -114,6 +126,12 @@ class ShareConfirmations:
             if peer != self._index and self._retries.should_transmit(peer, peer):
                 self._outbox.send_message(peer, ShareRequest(self._history.height))
 
+    def _store_wiped_rounds(self, rounds: dict[int, int]) -> None:
+        if rounds != self._wiped_rounds:
+            self._wiped_rounds, self._awaited = rounds, None
+            self._disk.write_row(_KEY, encode_value(rounds))
+            self._disk.request_sync()
+
     def _get_awaited_peers(self) -> dict[int, PeerSet]:
         if self._awaited is None:
             self._awaited = {}
@@ -126,7 +144,7 @@ class ShareConfirmations:
     def _find_unconfirmed_peers(self, round_number: int, assignment: _Assignment) -> PeerSet:
         """Return the empty set unless they exceed `assignment.tolerated_count`."""
         peers, tolerated_count = assignment.peers, assignment.tolerated_count
-        candidates = assignment.repairers | (peers & self._wiped)
+        candidates = assignment.repairers
         if not tolerated_count and assignment.abort_count < self._abort_count:
             candidates = peers  # a replaced disk causes an abort, which records no list of disks
         unconfirmed = PeerSet.from_indices(
@@ -134,6 +152,9 @@ class ShareConfirmations:
             for peer in candidates & self._view.available
             if peer != self._index and self._confirmed_rounds.get(peer, 0) < round_number
         )
+        # The assignment counts an unavailable holder's own fragment for as long as it is present.
+        wiped = (peer for peer, number in self._wiped_rounds.items() if round_number <= number)
+        unconfirmed |= peers & PeerSet.from_indices(wiped)
         return unconfirmed if len(unconfirmed) > tolerated_count else NO_PEERS
 
 

@@ -1,0 +1,25 @@
+# ret-72: the status permitted the replacement of every disk, if the servers stayed down
+
+## Found
+
+The developer of ret-52, a model, named the gap. On 3 real servers and 9 phones, each server was stopped and wiped once the running peers
+reported null, and none was started again. The last one still reported null.
+
+## Cause
+
+A server's share counted for as long as the chain assigned it, also while the server was unreachable.
+
+## Fix
+
+No peer can tell a stopped server with its disk from one without. So a round is missing while the reachable servers alone cannot lose one
+more disk (`silent_servers.py`). A server notices a failed connection at once. The root of the heartbeats notices any silent server, of any
+cell, within a minute; above 1,024 servers, it checks only the cells that it may store. Both ping those servers, so that no old suspicion stays.
+
+Cost: with two servers, or too few in a cell, the status is set while one is down, until it returns, is removed, or its share is recreated.
+
+Not done: requiring the full 30% from the reachable servers alone. An ordinary outage would then block every disk replacement for 10 minutes,
+and without end in an idle network. A disk that is lost while its server is down is one of the 30%, as is any loss that nobody has noticed yet.
+
+## Test
+
+`tests/simulation/test_silent_servers.py`. On the real servers, the third now reports round 1 within a second, and the tally survives.

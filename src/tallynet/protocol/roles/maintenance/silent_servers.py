@@ -1,0 +1,113 @@
+"""The rounds that survive the loss of one more disk only if an unreachable server has its own.
+
+No peer can tell whether the disk of a stopped server has been replaced. A server notices those
+whose connections fail, and the root of the heartbeats notices all. Only the status depends on this.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.repairers import SMALL_RING_SIZE
+
+
+class _StoredCell:
+    def __init__(self, peers: Collection[int], slice_count: int) -> None:
+        """`peers` has the server of each fragment index."""
+        self._peers = tuple(peers)
+        self._members = PeerSet.from_indices(peers)
+        self._slice_count = slice_count
+
+    def find_essential_peers(self, silent: PeerSet) -> PeerSet:
+        """Return its peers among `silent`, unless the others can lose one more disk."""
+        if not (silent := silent & self._members):
+            return NO_PEERS
+        loads = Counter(self._peers)
+        for peer in silent:
+            del loads[peer]
+        return silent if sum(sorted(loads.values())[:-1]) < self._slice_count else NO_PEERS
+
+
+class SilentServers:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        history: History,
+        find_unreachable_peers: Callable[[], PeerSet],
+    ) -> None:
+        """`find_unreachable_peers` returns those that no heartbeat lists."""
+        self._index = environment.identity.index
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._history = history
+        self._find_unreachable_peers = find_unreachable_peers
+        self._retries = detector.create_retries()
+        self._cells: dict[int, list[_StoredCell]] = {}  # by final round
+        self._check_time = -math.inf
+        self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
+        # The silent servers, and the result of `_find_dependent_round` for them.
+        self._cache: tuple[PeerSet, tuple[int | None, PeerSet]] | None = None
+
+    def find_missing_round(self) -> int | None:
+        return self._get_dependent_round()[0]
+
+    def set_fragment_peers(self, epoch: Epoch, cells: Iterable[Collection[int]]) -> None:
+        """`cells` has the server of each fragment index, for cells of the final `epoch`."""
+        slice_count = epoch.layout.slice_count
+        self._cells[epoch.round_number] = [_StoredCell(peers, slice_count) for peers in cells]
+        self._cache = None
+
+    def handle_decisions(self) -> None:
+        first_round = self._history.first_retained_round
+        self._cells = {n: cells for n, cells in self._cells.items() if n >= first_round}
+        self._cache = None
+
+    def check_timeouts(self) -> None:
+        """Ping the servers on which a round depends: in an idle network, no other message ends a
+        suspicion, and a server may send its heartbeats to another root.
+        """
+        now, timing = self._clock.now, self._timing
+        if now < self._check_time:
+            return
+        self._check_time = now + timing.retry_delay_seconds
+        servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
+        start_time = now - timing.heartbeat_timeout_seconds
+        self._unlisted = PeerSet.from_indices(
+            peer
+            for peer in servers
+            if peer != self._index and not self._detector.was_heard_since(peer, start_time)
+        )
+        for peer in self._get_dependent_round()[1]:
+            self._clock.schedule_check(self._check_time)
+            if self._retries.should_transmit(peer, peer):
+                self._detector.send_ping(peer)
+
+    def _get_dependent_round(self) -> tuple[int | None, PeerSet]:
+        servers = self._history.epoch.layout.placement.servers
+        silent = (self._detector.suspected | self._unlisted) & servers
+        if self._cache is None or self._cache[0] != silent:
+            self._cache = (silent, self._find_dependent_round(silent))
+        return self._cache[1]
+
+    def _find_dependent_round(self, silent: PeerSet) -> tuple[int | None, PeerSet]:
+        """Return the first such round, and the servers of `silent` on which it depends."""
+        if silent:
+            rounds = {**self._cells, self._history.epoch.round_number: self._list_open_cells()}
+            for number in sorted(rounds):
+                for cell in rounds[number]:
+                    if peers := cell.find_essential_peers(silent):
+                        return number, peers
+        return None, NO_PEERS
+
+    def _list_open_cells(self) -> list[_StoredCell]:
+        """Any of them may have votes. As for a final round, a large ring limits the cells."""
+        layout = self._history.epoch.layout
+        is_small = len(layout.repairers) <= SMALL_RING_SIZE
+        cells = layout.cells if is_small else filter(None, [layout.get_cell(self._index)])
+        return [_StoredCell(cell.holders, cell.slice_count) for cell in cells]

@@ -1,0 +1,102 @@
+"""`first_missing_round` is set while too few holders store a vote of the open attempt."""
+
+import pytest
+
+from tallynet.protocol.messages.dispersal import Receipts
+from tallynet.simulation.margins import wait_for_shares
+from tests.simulation.support import (
+    TIMEOUT_SECONDS,
+    admit_votes,
+    count_sent_messages,
+    get_status,
+    list_running_peers,
+    run_round,
+    submit_votes,
+)
+from tests.simulation.test_carry_confirmations import check_round_stays_missing, is_round_missing
+from tests.simulation.test_maintenance import start_servers_and_phones
+from tests.simulation.test_outages import PHONES, SERVERS, VOTER, lose_disks
+
+
+def start_idle_network(seed=0):
+    """Return the simulation, and its servers in the order in which they lead."""
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES), seed)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    epoch = simulation.chain.epoch
+    return simulation, list(epoch.layout.cells[0].iterate_leaders(epoch.height))[: len(SERVERS)]
+
+
+def check_holder_preserves_vote(simulation, holder):
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    lose_disks(simulation, set(SERVERS) - {holder})
+    assert VOTER in run_round(simulation, range(VOTER)).counted
+
+
+@pytest.mark.parametrize("rank", range(3))
+def test_holder_misses_a_vote_during_a_short_cut(rank):
+    simulation, leaders = start_idle_network()
+    cut = simulation.cut_off_peers([leaders[rank]])
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    simulation.network.remove_cut(cut)
+    check_holder_preserves_vote(simulation, leaders[rank])
+
+
+def test_holder_misses_only_the_log_entry(monkeypatch):
+    simulation, (leader, _, holder) = start_idle_network()
+    peer, cuts = simulation.nodes[leader].process.peer, []
+    handle_message = peer.handle_message
+
+    def cut_off_after_receipt(sender, message, now):
+        if sender == holder and type(message) is Receipts and message.receipts and not cuts:
+            cuts.append(simulation.cut_off_peers([holder]))
+        handle_message(sender, message, now)
+
+    monkeypatch.setattr(peer, "handle_message", cut_off_after_receipt)
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    simulation.network.remove_cut(cuts[0])
+    check_holder_preserves_vote(simulation, holder)
+
+
+def test_round_stays_missing_after_the_leader_has_stopped():
+    simulation, (leader, witness, holder) = start_idle_network()
+    simulation.cut_off_peers([holder])
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER, leader])
+    check_round_stays_missing(simulation, [witness], 60)
+
+
+def test_stopped_holder_that_the_margin_does_not_need_leaves_no_round_missing():
+    simulation = start_servers_and_phones(5, 0)
+    simulation.stop_peers([4])
+    admit_votes(simulation, [0])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+
+def test_leader_that_stops_after_a_vote_leaves_no_round_missing():
+    simulation, leaders = start_idle_network()
+    admit_votes(simulation, [VOTER])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.stop_peers([VOTER, leaders[0]])
+    simulation.scheduler.advance_time(60)
+    assert not is_round_missing(simulation, leaders[1:])
+
+
+def test_votes_without_a_fault_leave_no_round_missing():
+    simulation = start_servers_and_phones(10, 0)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    submit_votes(simulation, range(3))
+    for _ in range(500):
+        simulation.scheduler.advance_time(0.01)
+        assert not is_round_missing(simulation, list_running_peers(simulation))
+    assert get_status(simulation, 0).vote == "admitted"
+
+
+def test_votes_without_a_fault_cause_no_poll_of_scarce_holders():
+    simulation, _ = start_idle_network()
+    counts = count_sent_messages(simulation)
+    admit_votes(simulation, [VOTER])
+    simulation.scheduler.advance_time(60)
+    assert not is_round_missing(simulation, SERVERS)
+    assert "LogVersionRequest" not in {kind.__name__ for kind in counts}

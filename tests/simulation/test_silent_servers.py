@@ -1,0 +1,71 @@
+"""The disk of an unreachable server may have been replaced, so it permits no other replacement."""
+
+import pytest
+
+from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    list_running_peers,
+    read_tally,
+    run_round,
+    start_network,
+    start_peers,
+)
+from tests.simulation.test_carry_confirmations import check_round_stays_missing, is_round_missing
+from tests.simulation.test_maintenance import start_servers_and_phones
+from tests.simulation.test_removals import submit_removals, wait_for_removal
+
+PEER_COUNT = 16
+DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize(("server_count", "holders_per_cell"), [(2, 96), (3, 96), (5, 96), (16, 3)])
+def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
+    server_count, holders_per_cell, is_reversed
+):
+    members = [build_member(i, accepts_inbound=i < server_count) for i in range(PEER_COUNT)]
+    simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)
+    holders = sorted(simulation.chain.epoch.layout.cells[0].holders, reverse=is_reversed)
+    run_round(simulation, range(PEER_COUNT))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    wiped = []
+    for holder in holders:
+        if not is_round_missing(simulation, list_running_peers(simulation)):
+            simulation.wipe_peer(holder)
+            wiped.append(holder)
+            simulation.scheduler.advance_time(DETECTION_SECONDS)
+    assert wiped == holders[:-1]
+
+    start_peers(simulation, wiped)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    read_tally(simulation, 0, 1)
+
+
+@pytest.mark.parametrize("cell_index", range(5))
+def test_cell_without_a_running_holder_is_reported_by_another(cell_index):
+    simulation = start_network(15, FIXED_RATES, holders_per_cell=3)
+    holders = simulation.chain.epoch.layout.cells[cell_index].holders
+    run_round(simulation, range(15))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.cut_off_peers(holders)  # a power loss resets no connection
+    simulation.stop_peers(holders)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    check_round_stays_missing(simulation, list_running_peers(simulation), 60)
+
+
+@pytest.mark.parametrize("server", range(2))
+def test_open_round_is_missing_until_the_only_other_holder_is_removed(server):
+    simulation = start_servers_and_phones(2, 10)
+    admit_votes(simulation, [11])
+    simulation.stop_peers([11])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.wipe_peer(server)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    check_round_stays_missing(simulation, [1 - server], 60)
+    submit_removals(simulation, 1 - server, [server], is_loss_confirmed=True)
+    wait_for_removal(simulation, [server])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
