@@ -17,8 +17,11 @@ cell, within a minute; above 1,024 servers, it checks only the cells that it may
 
 Cost: with two servers, or too few in a cell, the status is set while one is down, until it returns, is removed, or its share is recreated.
 
-Not done: requiring the full 30% from the reachable servers alone. An ordinary outage would then block every disk replacement for 10 minutes,
-and without end in an idle network. A disk that is lost while its server is down is one of the 30%, as is any loss that nobody has noticed yet.
+Failed: requiring the full 30% from the reachable servers alone. An ordinary outage then blocked every disk replacement until a round
+finished 10 minutes later (seed 1022, and `test_brief_absence_moves_no_fragment_of_an_earlier_round`). The running peers see the same in both
+cases, so they cannot permit one and not the other.
+
+Open: a disk that is lost while its server is down uses up a part of the 30% although the status is null. That test is expected to fail.
 
 ## Test
 

@@ -2,8 +2,9 @@
 
 import pytest
 
-from tallynet.simulation.margins import wait_for_shares
+from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -69,3 +70,17 @@ def test_open_round_is_missing_until_the_only_other_holder_is_removed(server):
     submit_removals(simulation, 1 - server, [server], is_loss_confirmed=True)
     wait_for_removal(simulation, [server])
     wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="ret-72: only one more disk is ensured"
+)
+def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers():
+    simulation = start_network(10, FIXED_RATES)
+    run_round(simulation, range(10))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    for holder in simulation.chain.epoch.layout.cells[0].holders[-3:]:
+        simulation.wipe_peer(holder)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    if not is_round_missing(simulation, list_running_peers(simulation)):
+        check_margins(simulation)
