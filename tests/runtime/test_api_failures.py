@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -168,6 +169,29 @@ def test_peer_that_cannot_write_serves_only_what_is_final(prepare_network):
     for target in ("/v1/rounds/2", "/v1/rounds/2/labels", "/v1/rounds/3", "/v1/decisions/99"):
         assert peer.get_resource(target).get_error() == (503, "catching_up")
     assert peer.put_vote(3, generate_vote(0), "?timeout=0").get_error() == (503, "catching_up")
+
+
+def test_wiped_peer_that_cannot_write_has_no_pending_vote_in_a_final_round(prepare_network):
+    _, peers = prepare_network(3)
+    start_peers(peers)
+    run_round(peers, 1)
+    (peer := peers[0]).kill()
+    shutil.rmtree(peer.path / "state")
+    start_peers([peer])
+    wait_until(lambda: peer.get_status()["first_missing_round"] is None)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.prlimit(peer.process.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    peer.put_vote(2, generate_vote(0), "?timeout=0")
+    wait_until(lambda: peer.get_status()["storage_error"])
+
+    for vote in (generate_vote(0), generate_vote(9)):
+        reply = peer.put_vote(1, vote, "?timeout=0")
+        assert reply.status == 503
+        assert "cannot write" in reply.parse_json()["error"]["message"]
+
+    resource.prlimit(peer.process.pid, resource.RLIMIT_FSIZE, limits)
+    assert peer.put_vote(1, generate_vote(0)).status == 200
+    assert peer.put_vote(1, generate_vote(9)).get_error() == (409, "already_voted")
 
 
 def test_peer_that_hears_of_its_removal_refuses_votes(prepare_network):

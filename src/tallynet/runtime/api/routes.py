@@ -116,6 +116,7 @@ class Routes:
         self._check_task(request.query.get("task_digest"))
         vote = self._parse_vote(body)
         pending: VoteResult | None = None
+        was_decided = round_number <= self._peer.last_decided_round
 
         def submit_vote() -> VoteResult | None:
             nonlocal pending
@@ -133,7 +134,8 @@ class Routes:
         if result is None and pending is not None and pending.attempt:
             result = VoteResult(VoteState.ACKNOWLEDGED, pending.attempt)  # from before an abort
         if result is None:
-            if pending is not None:  # 503 would claim that the request had no effect
+            # 503 claims that the request had no effect, which is certain in a decided round.
+            if pending is not None and (self._driver.is_ready or not was_decided):
                 return build_json_response(Pending("pending"), 202)
             raise self._build_catching_up_error()
         if result.state is not VoteState.ACKNOWLEDGED:
