@@ -230,3 +230,17 @@ def test_omitted_servers_finish_a_round_that_the_only_holder_cannot_decide():
 
     submit_votes(simulation, [*omitted, *phones])
     simulation.wait_for_round(2, 180)
+
+
+def test_final_round_ends_a_removal_that_a_replaced_disk_has_blocked():
+    simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
+    admit_votes(simulation, [VOTER])
+    simulation.stop_peers([VOTER])
+    lose_disks(simulation, [0])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.stop_peers([2])
+    submit_removals(simulation, 0, [2])
+    assert "for the open round 1" in wait_for_state(simulation, 0, "blocked")
+
+    assert VOTER in run_round(simulation, list_running_peers(simulation)).counted
+    wait_for_removal(simulation, [2])
