@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.messages.relay import RelayRequest
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import ClosedSetReply, FragmentsReply, FragmentsRequest
 from tallynet.protocol.services.tallying import vote_store
 from tallynet.simulation.margins import wait_for_shares
@@ -13,9 +16,11 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    count_sent_messages,
     deliver_message,
     get_status,
     join_peers,
+    list_abort_reasons,
     list_running_peers,
     read_tally,
     run_round,
@@ -182,3 +187,49 @@ def test_wrong_vote_id_fails_the_checksum():
     wait_for_recovery(simulation, servers)
     assert simulation.count_marks()[Mark.CLOSED_SET_REBUILT]
     read_tally(simulation, 0, 1)
+
+
+def list_first_holders(simulation):
+    height = simulation.nodes[0].process.peer.requests.get_record(1).height
+    return simulation.chain.get_epoch(height).layout.cells[0].holders
+
+
+@pytest.mark.parametrize("is_cut", [False, True], ids=["stopped", "cut_off"])
+@pytest.mark.parametrize("is_reader_a_phone", [False, True], ids=["server", "phone"])
+@pytest.mark.parametrize("server_count", [6, 12])
+def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
+    server_count, is_reader_a_phone, is_cut
+):
+    simulation, servers, phones = start_with_phone_votes(
+        server_count, 2 * server_count, holders_per_cell=3
+    )
+    holders = list_first_holders(simulation)
+    (simulation.cut_off_peers if is_cut else simulation.stop_peers)(holders)
+    simulation.scheduler.advance_time(30)
+    assert not list_abort_reasons(simulation)
+
+    read_tally(simulation, phones[0] if is_reader_a_phone else min({*servers} - {*holders}), 1)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert len(list_abort_reasons(simulation)) == 1
+
+
+def test_reads_of_an_unavailable_tally_cause_one_abort():
+    simulation, servers, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
+    holders = list_first_holders(simulation)
+    voters = simulation.chain.get_epoch(2).layout.get_cell(holders[0]).voters
+    simulation.stop_peers([*holders, min({*voters} & {*phones})])
+
+    assert poll_tally(simulation, min({*servers} - {*holders}), 200) == (None, False)
+    assert len(list_abort_reasons(simulation)) == 1
+
+
+def test_report_of_running_holders_causes_no_abort():
+    simulation, _, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
+    holders = PeerSet.from_indices(list_first_holders(simulation))
+    report = InputLost(get_status(simulation, 0).height, 0, 0, None, holders, is_final=True)
+    counts = count_sent_messages(simulation)
+    for _ in range(30):
+        deliver_message(simulation, phones[0], phones[0], report)
+        simulation.scheduler.advance_time(1)
+
+    assert counts[RelayRequest] and not list_abort_reasons(simulation)

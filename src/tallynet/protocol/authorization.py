@@ -118,6 +118,8 @@ class Sender:
         return self.is_server(message) or self.is_cell_voter(message)
 
     def is_server_or_named_voter(self, message: reports.InputLost) -> bool:
+        if message.is_final:  # any peer can be the reader, and the proposer's poll verifies it
+            return self.is_registered(message)
         return self.index == message.voter or self.is_server(message)
 
     def is_server_or_voter_of_named_cell(

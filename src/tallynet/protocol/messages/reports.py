@@ -56,6 +56,8 @@ class InputLost(AttemptMessage, tag=26):
     cell_index: PeerIndex
     voter: PeerIndex | None = None
     silent_sources: PeerSet = NO_PEERS  # may have it, but have not answered the sender
+    # A final round's tally lacks all executors of a cell. `cell_index` is then the sender's cell.
+    is_final: bool = False
 
 
 class RouteRefused(AttemptMessage, tag=33):

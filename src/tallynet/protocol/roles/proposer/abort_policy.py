@@ -117,6 +117,8 @@ class AbortPolicy:
             return None
         if self._returned.is_renewal_due:
             return Mark.ABORTED_FOR_RENEWAL, self._returned.abort_reason
+        if reason := self._supervisor.losses.find_proven_loss(is_final=True)[1]:
+            return Mark.ABORTED_FOR_RENEWAL, reason
         delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None

@@ -143,7 +143,7 @@ class Proposer:
                 self._start_poll()
             return
         has_work = self._prover.has_work or self._changes or self._returned.peers
-        if not (self.supervisor.is_voting or has_work):
+        if not (self.supervisor.is_voting or has_work or self.supervisor.losses.has_blocked_read):
             return
         self._clock.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)

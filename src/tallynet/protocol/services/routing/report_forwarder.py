@@ -108,6 +108,12 @@ class ReportForwarder:
         level, now, timing = message.level + 1, self._clock.now, self._timing
         key = (InputLost, (level, self._router.get_group(level, message.cell_index)))
         last = self._deliveries.get(key)
+        if (
+            last
+            and isinstance(last.message, InputLost)
+            and last.message.is_final > message.is_final
+        ):
+            last = None  # a read must not displace the reports of the open round
         if last is None or now >= last.start_time + timing.retry_delay_seconds / 2:
             expiry = now + timing.loss_report_lifetime_seconds
             self._deliveries[key] = _Delivery(replace(message, level=level), now, expiry)

@@ -314,6 +314,7 @@ class TaskRunner:
         executors = PeerSet.from_indices(self._store.custody.iterate_executors(edge.task))
         if self._graph.get_kind(edge.task) is TaskKind.COUNT and not refusers:
             self._store.report_loss(self._epoch.layout.cells[edge.task.group], executors)
+            self._store.request_successors(executors)
         self._refuse_if_inconclusive(job, executors - refusers)
         if refusers:
             job.refusals[edge].handle_exhaustion()

@@ -255,6 +255,19 @@ class VoteStore:
             report = InputLost(height, 0, cell.index, voter, silent_sources)
             self._outbox.send_message(self._environment.identity.index, report)
 
+    def request_successors(self, silent_executors: PeerSet) -> None:
+        """Ask for a decision without `silent_executors`, so that other servers may fetch votes.
+
+        Repeat the call on every tick, like that of `report_loss`.
+        """
+        index, epoch = self._environment.identity.index, self._history.epoch
+        is_needed = self.custody.is_final and silent_executors & epoch.layout.reachable
+        cell = epoch.layout.get_cell(index)
+        if is_needed and cell is not None and self._clock.now >= self._report_time:
+            self._report_time = self._clock.now + self._timing.retry_delay_seconds
+            report = InputLost(epoch.height, 0, cell.index, None, silent_executors, is_final=True)
+            self._outbox.send_message(index, report)
+
     def is_search_inconclusive(self, silent_sources: PeerSet | None, unreachable: PeerSet) -> bool:
         """Return whether a search has failed, and another peer may reach one of its sources.
 
