@@ -84,3 +84,13 @@ def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers(
     simulation.scheduler.advance_time(DETECTION_SECONDS)
     if not is_round_missing(simulation, list_running_peers(simulation)):
         check_margins(simulation)
+
+
+def test_closed_connections_to_running_servers_leave_no_round_missing():
+    simulation = start_servers_and_phones(7, 3)
+    run_round(simulation, range(10))
+    for server in range(7):  # as in a rolling restart
+        simulation.scheduler.advance_time(DETECTION_SECONDS)
+        for peer in set(range(10)) - {server}:
+            simulation.nodes[peer].process.report_failure(server)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)

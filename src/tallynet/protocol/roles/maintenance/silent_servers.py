@@ -55,7 +55,9 @@ class SilentServers:
         self._cache: tuple[PeerSet, tuple[int | None, PeerSet]] | None = None
 
     def find_missing_round(self) -> int | None:
-        return self._get_dependent_round()[0]
+        """Only a server reports one: no other peer pings the servers that it suspects."""
+        is_server = self._history.epoch.is_server(self._index)
+        return self._get_dependent_round()[0] if is_server else None
 
     def set_fragment_peers(self, epoch: Epoch, cells: Iterable[Collection[int]]) -> None:
         """`cells` has the server of each fragment index, for cells of the final `epoch`."""
