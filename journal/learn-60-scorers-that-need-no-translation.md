@@ -14,7 +14,8 @@ The default `pos_label` was translated for any number of classes, every string w
 
 ## Fix
 
-The default is translated only for a fit to two classes, and the scorers of `LogisticRegressionCV` and `RidgeClassifierCV` not at all.
+The default is translated only for a fit to two classes, and no scorer whose classes `LogisticRegressionCV` or `RidgeClassifierCV` overrides.
+A first version skipped all their scorers; a tester showed that `average_precision` then scored the wrong class.
 With boolean names, 0 and 1 mean False and True. A class that is a float, and candidates in a NumPy array, are now translated too.
 
 ## Test

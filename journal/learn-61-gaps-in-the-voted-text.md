@@ -12,6 +12,7 @@ The record of the voted text omitted the message that the split cuts, and each v
 ## Fix
 
 `VotedText` also counts the voted tokens after its last whole message, and each vote merges its checksums with the earlier ones.
+Those tokens have a checksum too, since a tester deleted the message before them.
 
 ## Cost
 

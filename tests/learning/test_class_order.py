@@ -14,7 +14,7 @@ from sklearn.model_selection import (
 )
 from sklearn.multiclass import OneVsOneClassifier, OneVsRestClassifier
 from sklearn.naive_bayes import GaussianNB
-from sklearn.neighbors import KNeighborsClassifier
+from sklearn.neighbors import KNeighborsClassifier, RadiusNeighborsClassifier
 
 from tallynet.learning.sklearn_adapter import SklearnLearner
 from tallynet.learning.task import Task
@@ -22,6 +22,14 @@ from tallynet.learning.task import Task
 ROWS, PROBES = np.random.default_rng(0).normal(size=(2, 300, 2))
 SCORES = ROWS[:, 0] + np.random.default_rng(1).normal(size=len(ROWS))
 WEIGHTED = LogisticRegression(class_weight={0: 1, 1: 9})
+
+
+def compute_recall(expected, predicted, pos_label=1):
+    """It has no `labels`, so `LogisticRegressionCV` leaves its `pos_label`."""
+    return recall_score(expected, predicted, pos_label=pos_label)
+
+
+POSITIVE_ONE_SCORER = make_scorer(compute_recall)
 
 
 def check_predictions(estimator, targets, class_names):
@@ -103,7 +111,9 @@ def test_multiclass_scorer_gets_no_positive_class(class_names):
 
 @pytest.mark.filterwarnings("ignore::FutureWarning")
 @pytest.mark.parametrize("class_names", [[0, 1], [1, 2]], ids=str)
-@pytest.mark.parametrize("parameters", [{}, {"scoring": "f1"}], ids=str)
+@pytest.mark.parametrize(
+    "parameters", [{}, {"scoring": "f1"}, {"scoring": POSITIVE_ONE_SCORER}], ids=str
+)
 def test_estimator_that_selects_its_own_positive_class_keeps_its_scoring(class_names, parameters):
     estimator = LogisticRegressionCV(Cs=3, **parameters)
     check_predictions(estimator, np.where(SCORES > 0.8, *class_names), class_names)
@@ -115,8 +125,9 @@ def test_estimator_that_selects_its_own_positive_class_keeps_its_scoring(class_n
         (WEIGHTED, [True, False]),
         (FixedThresholdClassifier(LogisticRegression(), threshold=0.9, pos_label=1.0), [1, 2]),
         (GridSearchCV(LogisticRegression(), {"class_weight": np.array([{1: 9}])}), [1, 2]),
+        (RadiusNeighborsClassifier(0.1, outlier_label=[1]), [1, 2]),
     ],
-    ids=["integer_for_boolean", "float_for_integer", "array_of_candidates"],
+    ids=["integer_for_boolean", "float_for_integer", "array_of_candidates", "list_of_one"],
 )
 def test_class_is_recognized_in_another_type(estimator, class_names):
     check_predictions(estimator, np.where(SCORES > 0, *class_names), class_names)

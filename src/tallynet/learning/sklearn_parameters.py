@@ -33,8 +33,6 @@ _RANKING_TYPES = (
 )
 # These fit their members to 0 and 1, which are not classes of the task.
 _BINARIZING_TYPES = (OneVsOneClassifier, OneVsRestClassifier, OutputCodeClassifier)
-# These choose their scorer's classes themselves.
-_SELF_SCORING_TYPES = (LogisticRegressionCV, RidgeClassifierCV)
 
 
 class ClassNumbering(NamedTuple):
@@ -94,7 +92,7 @@ def _encode_parameter(
 
     if _has_owner(root, path, _BINARIZING_TYPES):
         return value
-    if name == "scoring" and _has_owner(root, path, _SELF_SCORING_TYPES):
+    if name == "scoring" and _selects_scored_classes(root, path, value):
         return value
     if name in _SEARCH_SPACE_NAMES and isinstance(value, list):
         return [_encode_parameter(root, path, space, numbering, is_ranked) for space in value]
@@ -111,12 +109,27 @@ def _has_owner(root: Any, path: str, types: tuple[type, ...]) -> bool:
     return any(isinstance(owner, types) for owner in (root, *owners))
 
 
+def _selects_scored_classes(root: Any, path: str, scoring: Any) -> bool:
+    """Return whether the estimator overrides the classes of its `scoring`, or renumbers them."""
+    if _has_owner(root, path, (LogisticRegressionCV,)) and (scorer := _find_scorer(scoring)):
+        return "labels" in inspect.signature(scorer._score_func).parameters
+    return _has_owner(root, path, (RidgeClassifierCV,))
+
+
+def _find_scorer(scoring: Any) -> Any:
+    """Return None unless `scoring` is, or names, a result of `make_scorer`."""
+    scorer = get_scorer(scoring) if scoring in get_scorer_names() else scoring
+    return scorer if hasattr(scorer, "_score_func") else None
+
+
 def _encode_value(name: str, value: Any, numbering: ClassNumbering, is_ranked: bool) -> Any:
     task, _, present = numbering
     if name == "class_weight" and isinstance(value, dict):
         numbers = _encode_classes(list(value), numbering, is_ranked)
         weights = zip(numbers, value.values(), strict=True)
         return {number: weight for (number, has_row), weight in weights if has_row}
+    if name == "outlier_label" and isinstance(value, list):
+        return [_encode_value(name, item, numbering, is_ranked) for item in value]
     is_class = np.isscalar(value) and value != "most_frequent"
     if name in ("constant", "outlier_label", "pos_label") and is_class:
         return _encode_classes([value], numbering, is_ranked)[0][0]
@@ -134,8 +147,7 @@ def _encode_scoring(scoring: Any, numbering: ClassNumbering) -> Any:
         scoring = {name: name for name in scoring}
     if isinstance(scoring, dict):
         return {name: _encode_scoring(item, numbering) for name, item in scoring.items()}
-    scorer = get_scorer(scoring) if scoring in get_scorer_names() else scoring
-    if not hasattr(scorer, "_score_func"):
+    if (scorer := _find_scorer(scoring)) is None:
         return scoring
     scorer, arguments = copy.copy(scorer), dict(scorer._kwargs)
     parameter = inspect.signature(scorer._score_func).parameters.get("pos_label")

@@ -107,6 +107,17 @@ def test_deletion_does_not_hold_out_the_voted_part_of_a_message(tmp_path, task, 
         assert restarted.compare_models().model.word_count == expected_count
 
 
+@pytest.mark.parametrize("deleted_index", [8, 9])
+def test_cut_message_is_recognized_without_its_predecessors(tmp_path, task, deleted_index):
+    words = generate_independent_words(1, 180).split()
+    lines = [" ".join(words[start : start + 150]) + "\n" for start in range(0, 1800, 150)]
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    path.write_text("".join(lines[:deleted_index] + lines[deleted_index + 1 : -1]))
+    keyboard.create_vote(None)
+    assert keyboard.compare_models().model.word_count == 0
+
+
 @pytest.mark.parametrize("temporary_count", [0, 30])
 def test_voted_messages_that_return_after_a_vote_are_not_held_out(tmp_path, task, temporary_count):
     lines = generate_independent_words(1, 180).splitlines(True)

@@ -1,6 +1,7 @@
 """Recognizes the part of an edited text that the phone has voted, which its labels may contain."""
 
 import difflib
+import itertools
 import zlib
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ def compute_message_checksums(text: Text) -> Array:
 class VotedText(NamedTuple):
     checksums: Array = np.zeros(0, np.uint16)  # of whole messages; a deleted one may return
     remainder_count: Array = np.array(0)  # of the voted tokens that follow those messages
+    remainder_checksums: Array = np.zeros(0, np.uint16)
 
     def add_prefix(self, text: Text, token_count: int) -> "VotedText":
         """Return a record that also covers the first `token_count` tokens of `text`."""
@@ -35,10 +37,12 @@ class VotedText(NamedTuple):
         for operation, *bounds in difflib.SequenceMatcher(None, new, old).get_opcodes():
             merged += old[bounds[2] : bounds[3]]
             merged += [] if operation == "equal" else new[bounds[0] : bounds[1]]
-        has_same_end = not token_count or (new and operation == "insert")
+        checksums = np.array(merged[-len(new) - MAX_DELETED_MESSAGE_COUNT :], np.uint16)
+        if not token_count or (new and operation == "insert"):  # the record keeps its end
+            return self._replace(checksums=checksums)
+        remainder = Text(text.words, text.tokens[starts[message_count] : token_count])
         return VotedText(
-            np.array(merged[-len(new) - MAX_DELETED_MESSAGE_COUNT :], np.uint16),
-            self.remainder_count if has_same_end else np.array(token_count - starts[message_count]),
+            checksums, np.array(len(remainder.tokens)), compute_message_checksums(remainder)
         )
 
     def count_tokens(self, text: Text) -> int:
@@ -50,10 +54,15 @@ class VotedText(NamedTuple):
         # One checksum alone can match by chance.
         blocks = [block for block in matcher.get_matching_blocks() if block.size > 1]
         start, voted_start, size = max(blocks, default=(0, len(self.checksums), 0))
-        count = int(_list_message_starts(text)[start + size])
+        starts: list[int] = _list_message_starts(text)[start + size :].tolist()
+        length = int(self.remainder_count)
         if voted_start + size == len(self.checksums):
-            count += int(self.remainder_count)
-        return min(count, len(text.tokens))
+            return min(starts[0] + length, len(text.tokens))
+        for first, end in itertools.pairwise(starts):  # a message before the remainder is gone
+            prefix = Text(text.words, text.tokens[first : min(first + length, end)])
+            if np.array_equal(compute_message_checksums(prefix), self.remainder_checksums):
+                return first + len(prefix.tokens)
+        return starts[0]
 
 
 def _list_message_starts(text: Text) -> Array:
