@@ -16,10 +16,14 @@ A peer refuses a certificate that was valid under an earlier key with its own re
 remedy is a renewed certificate, and stops dialling. One refusal suffices: a join precedes the order that ends its key, so a lagging peer
 that has the order also has the join.
 
+The first remedy named only that renewal. The tester of the fixes, a model, found that it fails for a revoked enrollment key, whose
+directory repeats the void certificate. Such a device needs a new request.
+
 With the rotation before the join, the phone reports `diverged`, and that remedy works. If the operator's directory was restored too, the
 signing key is lost, and the phone then stays `not_registered`; that remedy now names a new request.
 
 ## Test
 
-`tests/operations/test_reverted_changes.py`: `test_reverted_join_with_a_rotated_key_has_a_working_remedy`. `tests/cli/test_keys.py`:
+`tests/operations/test_reverted_changes.py`: `test_reverted_join_with_a_rotated_key_has_a_working_remedy` and
+`test_reverted_join_with_a_revoked_key_has_a_working_remedy`. `tests/cli/test_keys.py`:
 `test_example_enrolls_devices_that_outlast_their_key`, for a revoked enrollment key.

@@ -84,9 +84,9 @@ def test_recovery_repeats_or_names_a_reverted_removal(network, tmp_path, is_merg
     assert ("the removal of peer 3 is signed, but is in no decision" in output) != is_merged
 
 
-def sign_and_install_certificate(network, request_path):
+def sign_and_install_certificate(directory, request_path):
     path = request_path.with_name("certificates.json")
-    run_command("membership", "sign", network.directory, request_path, "--output", path)
+    run_command("membership", "sign", directory, request_path, "--output", path)
     run_command("membership", "install", request_path.parent, path)
 
 
@@ -94,7 +94,7 @@ def test_reverted_join_with_a_rotated_key_has_a_working_remedy(
     network, tmp_path, free_ports, monkeypatch
 ):
     request_path = create_request(phone_path := tmp_path / "phone", free_ports[0], "--intermittent")
-    sign_and_install_certificate(network, request_path)
+    sign_and_install_certificate(network.directory, request_path)
     with EmbeddedPeer(phone_path) as phone:
         phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
     submit_change(network, tmp_path, "keys", "rotate")
@@ -107,8 +107,28 @@ def test_reverted_join_with_a_rotated_key_has_a_working_remedy(
         wait_until(lambda: phone.client.get_status().cause == "void_certificate")
         assert "`tallynet membership sign` and `install`" in phone.client.get_status().remedy
 
-    sign_and_install_certificate(network, request_path)
+    sign_and_install_certificate(network.directory, request_path)
     (phone_path / "state").rename(tmp_path / "old-state")
     with EmbeddedPeer(phone_path) as phone:
         assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == len(SERVERS) + 1
         assert phone.client.get_labels(1, HANG_TIMEOUT_SECONDS)[0] == 1
+
+
+def test_reverted_join_with_a_revoked_key_has_a_working_remedy(network, tmp_path, free_ports):
+    submit_change(network, tmp_path, "keys", "add", tmp_path / "enroller")
+    key_id = list_key_orders(network).split("enrollment key ")[1][:16]
+    request_path = create_request(tmp_path / "phone", free_ports[0], "--intermittent")
+    sign_and_install_certificate(tmp_path / "enroller", request_path)
+    with EmbeddedPeer(request_path.parent) as phone:
+        phone.wait_until_ready(HANG_TIMEOUT_SECONDS)
+    submit_change(network, tmp_path, "keys", "revoke", key_id)
+    restore_and_recover(network, tmp_path)
+
+    with EmbeddedPeer(request_path.parent) as phone:
+        wait_until(lambda: phone.client.get_status().cause == "void_certificate")
+        assert "key is revoked, make a new request" in phone.client.get_status().remedy
+
+    request_path = create_request(tmp_path / "new-phone", free_ports[0], "--intermittent")
+    sign_and_install_certificate(network.directory, request_path)
+    with EmbeddedPeer(request_path.parent) as phone:
+        assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == len(SERVERS) + 1

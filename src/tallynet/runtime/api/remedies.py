@@ -16,8 +16,9 @@ REMEDIES: Mapping[Cause, str] = {
     "duplicate_key": "Stop the other copy, and restart this one. Each device needs its own key.",
     "duplicate_index": "Stop this peer, and make a new membership request. Do not revoke its "
     "index, which belongs to the other device.",
-    "void_certificate": "Stop this peer, repeat `tallynet membership sign` and `install` for its "
-    "request, move its state directory away, and start it again.",
+    "void_certificate": "Stop this peer. If its enrollment key is revoked, make a new request in "
+    "another directory, and sign it with a current key. If the operator key has signed it, repeat "
+    "`tallynet membership sign` and `install`, move its state directory away, and start it again.",
     "not_registered": "Keep it running; a quorum must be online. If this lasts, run `tallynet keys "
     "submit` for its signing key or, if the ledger lacks that key, make a new membership request.",
     "isolated": "Restore this peer's connectivity, or start the peers that accept connections.",
