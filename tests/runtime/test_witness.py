@@ -216,3 +216,13 @@ async def test_directory_that_becomes_read_only_is_no_restore(peer_path, monkeyp
     for path in (peer_path, copy_path):
         assert await run_process(path, commit_count=3) is DiskOrigin.COPIED
         assert await run_process(path) is DiskOrigin.UNVERIFIED
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@run_async
+async def test_change_of_the_owner_makes_no_copy(peer_path):
+    await run_process(peer_path, commit_count=3)
+    await asyncio.sleep(0.05)  # beyond the resolution of a ctime
+    for path in (peer_path, *peer_path.rglob("*")):
+        os.chown(path, 1000, -1)
+    assert await run_process(peer_path) is DiskOrigin.UNVERIFIED

@@ -101,9 +101,11 @@ class Witness:
             self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode} {database_inode}"
             self._durable_record = _read_witness_file(peer_path)
             prefix = _compute_record_prefix(peer_path, owner)
-            records = [self._durable_record, *map(_read_record, self._external)]
+            records = [*map(_read_record, self._external)]
             if not member.is_intermittent:
                 records += _read_proven_records(prefix, private_key)
+            self._host_record = max(records, default=CommitRecord())  # of any user
+            records.append(self._durable_record)
             for descriptor in self._external:
                 proof = _compute_proof(descriptor, prefix, private_key)
                 with contextlib.suppress(OSError):  # its file system is full
@@ -136,8 +138,9 @@ class Witness:
     def _classify_copy(self, header: Header) -> DiskOrigin | None:
         """Return None if the files are those that the last commit went to."""
         stored, actual = (_Stamp(*map(int, text.split())) for text in (header.stamp, self.stamp))
-        external = max(map(_read_record, self._external), default=CommitRecord())
-        is_counted_by_host = external.commit_count and _is_counted(header, external)
+        is_counted_by_host = self._host_record.commit_count and _is_counted(
+            header, self._host_record
+        )
         has_same_ctime = stored.ctime_ns == actual.ctime_ns
         # `chmod` changes only the ctime, as does a restore in place, which the counts reveal.
         is_original = (
