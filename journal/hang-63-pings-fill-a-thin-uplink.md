@@ -8,13 +8,13 @@
   answers alone exceed the uplink, and a late answer causes more pings. The servers' messages to each other wait behind them, so
   the wait never ends: that round sent 84,000 pings, 71,000 pongs and 22,000 progress reports.
 - **Fix:** Explicit congestion feedback. A peer with more than 32 connections measures the acknowledgements of small frames too.
-  Its uplink is *overloaded* while at least 4 connections, and a quarter of those with any acknowledgement, get theirs late. Twice
+  Its uplink is *overloaded* while many of them are late ([hang-80](hang-80-slow-phones-look-like-an-overload.md) has the rule). Twice
   the duration of the overload, at most 30 s and decaying, is its delay, which each pong announces. Both sides add it to their
   timeouts, and to the intervals of pings, requests for admission and progress reports. Dead peers acknowledge nothing, so they
   do not count. The delay follows the overload's duration and not the age of a frame, so the end of a partition adds little.
 
   Seconds until all of 280 peers have the round, with 3 servers at 128 kbit/s and votes of 2 probes. Each is one run; the real
-  ones use `tc` with a drop-tail queue, and were sampled every 11 s.
+  ones use `tc` with a drop-tail queue, and were sampled every 11 s. They precede the fix of hang-80.
 
   | case | before | after |
   | --- | --- | --- |

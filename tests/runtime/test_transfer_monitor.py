@@ -8,6 +8,7 @@ import pytest
 from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 from tallynet.runtime import transfer_monitor, transport
 from tallynet.runtime.connection import TransferState
+from tallynet.runtime.sockets import TcpState
 from tests.runtime.support import (
     Proxy,
     create_network,
@@ -69,6 +70,7 @@ async def test_stopped_transfer_is_reported_only_beside_a_slow_one():
 async def test_peer_with_many_links_reports_an_overload_by_small_frames(monkeypatch):
     monkeypatch.setattr(transport, "MAX_UNMONITORED_LINK_COUNT", 0)
     monkeypatch.setattr(transfer_monitor, "MIN_LATE_CONNECTION_COUNT", 1)
+    monkeypatch.setattr(transfer_monitor, "MAX_TIMELY_SHARE", 10)
     sender = await start_endpoint(network := create_network(2), 0)
     await start_slow_receiver(network, sender, 1)
 
@@ -81,35 +83,47 @@ async def test_peer_with_many_links_reports_an_overload_by_small_frames(monkeypa
 class StubConnection:
     """Has one byte in transit, which is acknowledged after `delay_check_count` checks."""
 
-    peer = 1
+    peer, is_connected = 1, True
 
-    def __init__(self, delay_check_count):
+    def __init__(self, delay_check_count, has_loss=False):
+        self.has_loss = has_loss
         self.remaining_check_count = delay_check_count
 
     def read_transfer_state(self):
         self.remaining_check_count -= 1
         return TransferState(written_bytes=1, delivered_bytes=int(self.remaining_check_count < 0))
 
+    def read_tcp_state(self):
+        return TcpState(timeout_count=int(self.has_loss))
+
     def extend_timeouts(self, is_extended):
         pass
 
 
 @pytest.mark.parametrize(
-    ("timely_count", "late_count", "dead_count", "is_overloaded"),
-    [(10, 30, 0, True), (100, 10, 0, False), (0, 3, 100, False)],
+    ("timely_count", "late_count", "has_loss", "dead_count", "is_overloaded"),
+    [
+        (0, 30, False, 0, True),
+        (10, 30, True, 0, True),
+        (10, 30, False, 0, False),
+        (100, 10, True, 0, False),
+        (0, 3, True, 100, False),
+    ],
 )
 @run_async
-async def test_neither_dead_peers_nor_a_slow_minority_are_an_overload(
-    timely_count, late_count, dead_count, is_overloaded
+async def test_neither_dead_peers_nor_some_slow_ones_are_an_overload(
+    timely_count, late_count, has_loss, dead_count, is_overloaded
 ):
     delays = []
     monitor = transfer_monitor.TransferMonitor(0, delays.append)
     for delay_check_count in [2] * late_count + [100] * dead_count:
-        monitor.watch_connection(StubConnection(delay_check_count), starts_checks=True)
+        monitor.watch_connection(
+            StubConnection(delay_check_count, has_loss), False, has_many_links=True
+        )
 
     for _ in range(5):
         for _ in range(timely_count):
-            monitor.watch_connection(StubConnection(0), starts_checks=True)
+            monitor.watch_connection(StubConnection(0), False, has_many_links=True)
         monitor._check_transfers()
 
-    assert (0 in {item.peer for item in delays}) == is_overloaded
+    assert {item.peer for item in delays} == ({0} if is_overloaded else set())

@@ -260,11 +260,11 @@ class Peer:
             self._detector.record_message(peer)
 
     def handle_transfer_delay(
-        self, peer: int, seconds: float, is_inbound: bool, now: float
+        self, peer: int, seconds: float, is_inbound: bool, has_loss: bool, now: float
     ) -> None:
         """A transfer to or from `peer` has lasted `seconds` because a link is slow."""
         self._clock.advance_time(now)
-        self._detector.delays.add_sample(peer, seconds)
+        self._detector.delays.add_sample(peer, seconds, has_loss)
         if is_inbound:
             self.handle_activity(peer, now)
 

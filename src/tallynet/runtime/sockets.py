@@ -10,12 +10,14 @@ from typing import NamedTuple
 
 _LINUX_PLATFORMS = ("linux", "android")  # Android has its own name from Python 3.13
 _IP_BIND_ADDRESS_NO_PORT = 24  # Linux; the socket module has it from Python 3.12
-_TCP_INFO = struct.Struct("2xB53xI")  # `tcpi_retransmits` and `tcpi_last_ack_recv` of linux/tcp.h
+# `tcpi_retransmits`, `tcpi_probes` and `tcpi_last_ack_recv` of linux/tcp.h
+_TCP_INFO = struct.Struct("2xBB52xI")
 
 
 class TcpState(NamedTuple):
     timeout_count: int = 0  # consecutive retransmission timeouts
     silent_seconds: float = 0.0  # since the last acknowledgement
+    probe_count: int = 0  # unanswered; TCP probes if the own host's queue drops a new segment
 
 
 def set_user_timeout(stream: asyncio.BaseTransport, timeout_seconds: float) -> None:
@@ -41,8 +43,8 @@ def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
         return TcpState()
     tcp_socket = stream.get_extra_info("socket")
     data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    timeout_count, silent_milliseconds = _TCP_INFO.unpack(data)
-    return TcpState(timeout_count, silent_milliseconds / 1000)
+    timeout_count, probe_count, silent_milliseconds = _TCP_INFO.unpack(data)
+    return TcpState(timeout_count, silent_milliseconds / 1000, probe_count)
 
 
 def count_kernel_bytes(stream: asyncio.BaseTransport) -> int:

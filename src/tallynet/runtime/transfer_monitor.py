@@ -6,9 +6,10 @@ See journal/hang-6-thin-links-collapse.md and journal/hang-63-pings-fill-a-thin-
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from tallynet.runtime.connection import Connection, TransferState
 
@@ -21,20 +22,28 @@ CONGESTED_SHARE = 0.25
 CONGESTION_SECONDS = 5.0
 # With more connected peers than this, answers to their small requests can *overload* the uplink.
 MAX_UNMONITORED_LINK_COUNT = 32
-# It is overloaded if, in one interval, this many connections have late acknowledgements, and they
-# are `CONGESTED_SHARE` of those that have any. A dead peer has none, and so does not count.
+# That takes this many connections with late acknowledgements in one interval. A dead peer has none.
+# A full queue either drops packets, on `CONGESTED_SHARE` of the acknowledged connections, or delays
+# nearly all of them. If every peer has a slow link, only `TransferDelays` can tell the difference.
 MIN_LATE_CONNECTION_COUNT = 4
+MAX_TIMELY_SHARE = 0.1  # of the late acknowledgements
+COUNT_DECAY_FACTOR = 0.9  # for each interval: the acknowledgements of one burst arrive in several
+
+_Acknowledgement = Literal["timely", "late", "lossy"]
 
 
 class SlowTransfer(NamedTuple):
     peer: int  # the own index for an overload of the own uplink
     seconds: float  # for which it has lasted
     is_inbound: bool  # then it is a sign of life
+    has_loss: bool = False  # of an overload: whether the uplink drops packets
 
 
 @dataclass(slots=True)
 class _Transfer:
     state: TransferState  # at the last check
+    has_large_frame: bool = False
+    has_loss: bool = False  # since its backlog began
     send_seconds: float = 0.0  # for how long written bytes have outlasted a check
     receive_seconds: float = 0.0  # for how long each check has found an incomplete frame
 
@@ -47,17 +56,23 @@ class TransferMonitor:
         self._timer: asyncio.TimerHandle | None = None
         self._congestion_seconds = 0.0  # that remain
         self._overload_seconds = 0.0  # for which it has lasted
+        self._late_sum = self._timely_sum = 0.0  # decaying counts of acknowledgements
+        self._timely_seconds = 0.0  # since the last check that found an overload
 
     @property
     def is_congested(self) -> bool:
         return self._congestion_seconds > 0
 
-    def watch_connection(self, connection: Connection, starts_checks: bool) -> None:
-        """Note a dial or a frame in transit; without `starts_checks`, only while checks run."""
-        if starts_checks:
+    def watch_connection(
+        self, connection: Connection, is_large: bool, has_many_links: bool = False
+    ) -> None:
+        """Note a dial or a frame in transit. Either flag starts the checks."""
+        if is_large or has_many_links:
             self._schedule_check()
-        if self._timer is not None and connection not in self._transfers:
-            self._transfers[connection] = _Transfer(TransferState())
+        if self._timer is not None:
+            if connection not in self._transfers:
+                self._transfers[connection] = _Transfer(TransferState())
+            self._transfers[connection].has_large_frame |= is_large
 
     def _schedule_check(self) -> None:
         if self._timer is None:
@@ -66,41 +81,51 @@ class TransferMonitor:
 
     def _check_transfers(self) -> None:
         transfers, self._transfers, self._timer = self._transfers, {}, None
-        advancing, acknowledged_count, late_count = set(), 0, 0
+        advancing, acknowledged = set(), Counter[_Acknowledgement]()
         for connection, transfer in transfers.items():
             state = connection.read_transfer_state()
             self._check_reception(connection.peer, transfer, state)
-            if state.delivered_bytes > transfer.state.delivered_bytes:
-                acknowledged_count += 1
-                late_count += bool(transfer.send_seconds)
-            if _check_transmission(transfer, state):
+            if kind := _classify_acknowledgement(transfer, state):
+                acknowledged[kind] += 1
+            if _check_transmission(transfer, state) and transfer.has_large_frame:
                 advancing.add(connection)
             transfer.state = state
+            transfer.has_loss = bool(transfer.send_seconds) and (
+                transfer.has_loss or _has_loss(connection)
+            )
             if state.is_receiving or state.delivered_bytes < state.written_bytes:
                 self._transfers[connection] = transfer
         backlog_count = sum(bool(transfer.send_seconds) for transfer in transfers.values())
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
-        is_overloaded = self._check_overload(late_count, acknowledged_count)
-        if is_overloaded or (advancing and backlog_count >= CONGESTED_SHARE * len(transfers)):
+        is_overloaded = self._check_overload(acknowledged)
+        if advancing and backlog_count >= CONGESTED_SHARE * len(transfers):
             self._congestion_seconds = CONGESTION_SECONDS
         for connection, transfer in transfers.items():
-            is_slow = self.is_congested or connection in advancing
-            is_slow &= transfer.send_seconds >= MIN_DELAY_SECONDS
-            connection.extend_timeouts(is_slow)
+            is_late = transfer.send_seconds >= MIN_DELAY_SECONDS
+            is_slow = is_late and (self.is_congested or connection in advancing)
+            connection.extend_timeouts(is_slow or (is_late and is_overloaded))
             if is_slow:
                 self._report_delay(SlowTransfer(connection.peer, transfer.send_seconds, False))
-        if self._transfers or self.is_congested:
+        if self._transfers or self.is_congested or is_overloaded:
             self._schedule_check()
 
-    def _check_overload(self, late_count: int, acknowledged_count: int) -> bool:
-        if late_count < max(MIN_LATE_CONNECTION_COUNT, CONGESTED_SHARE * acknowledged_count):
-            if not self.is_congested:  # one interval can be an outlier
-                self._overload_seconds = 0.0
-            return False
-        seconds = max(MIN_DELAY_SECONDS, self._overload_seconds + CHECK_INTERVAL_SECONDS)
-        self._overload_seconds = seconds
-        self._report_delay(SlowTransfer(self._own_index, seconds, False))
-        return True
+    def _check_overload(self, counts: Counter[_Acknowledgement]) -> bool:
+        """Return whether the uplink may have been overloaded within `CONGESTION_SECONDS`."""
+        self._timely_seconds += CHECK_INTERVAL_SECONDS
+        late_count = counts["late"] + counts["lossy"]
+        self._late_sum = COUNT_DECAY_FACTOR * self._late_sum + late_count
+        self._timely_sum = COUNT_DECAY_FACTOR * self._timely_sum + counts["timely"]
+        is_delaying = self._timely_sum <= MAX_TIMELY_SHARE * self._late_sum
+        is_dropping = counts["lossy"] >= CONGESTED_SHARE * counts.total()
+        if late_count >= MIN_LATE_CONNECTION_COUNT and (is_delaying or is_dropping):
+            if is_dropping:
+                self._congestion_seconds = CONGESTION_SECONDS
+            seconds = max(MIN_DELAY_SECONDS, self._overload_seconds + CHECK_INTERVAL_SECONDS)
+            self._overload_seconds, self._timely_seconds = seconds, 0.0
+            self._report_delay(SlowTransfer(self._own_index, seconds, False, is_dropping))
+        elif self._timely_seconds >= CONGESTION_SECONDS:
+            self._overload_seconds = 0.0
+        return self._overload_seconds > 0
 
     def _check_reception(self, peer: int, transfer: _Transfer, state: TransferState) -> None:
         if not (state.is_receiving and transfer.state.is_receiving):
@@ -118,3 +143,21 @@ def _check_transmission(transfer: _Transfer, state: TransferState) -> bool:
         return False
     transfer.send_seconds = max(MIN_DELAY_SECONDS, transfer.send_seconds + CHECK_INTERVAL_SECONDS)
     return state.delivered_bytes > transfer.state.delivered_bytes
+
+
+def _classify_acknowledgement(transfer: _Transfer, state: TransferState) -> _Acknowledgement | None:
+    """Return None if none has arrived since the last check or, at the first, if one is missing."""
+    if not transfer.state.written_bytes:
+        return "timely" if 0 < state.written_bytes == state.delivered_bytes else None
+    if state.delivered_bytes <= transfer.state.delivered_bytes:
+        return None
+    if not transfer.send_seconds:
+        return "timely"
+    return "lossy" if transfer.has_loss else "late"
+
+
+def _has_loss(connection: Connection) -> bool:
+    if not connection.is_connected:
+        return False
+    state = connection.read_tcp_state()
+    return bool(state.timeout_count or state.probe_count)

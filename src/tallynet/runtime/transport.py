@@ -280,7 +280,7 @@ class Transport:
 
     def handle_partial_read(self, connection: Connection) -> None:
         if connection not in self._inbound_handshakes:
-            self._transfers.watch_connection(connection, starts_checks=True)
+            self._transfers.watch_connection(connection, is_large=True)
 
     def handle_exclusion(self, exclusion: Exclusion) -> None:
         self.exclusion = exclusion
@@ -312,9 +312,7 @@ class Transport:
     def _write_frame(self, connection: Connection, frame: bytes) -> None:
         connection.send_frame(frame)
         has_many_links = len(self._links) > MAX_UNMONITORED_LINK_COUNT
-        self._transfers.watch_connection(
-            connection, has_many_links or len(frame) > LARGE_FRAME_BYTES
-        )
+        self._transfers.watch_connection(connection, len(frame) > LARGE_FRAME_BYTES, has_many_links)
 
     def _generate_link_id(self) -> bytes:
         return self._process_id + os.urandom(_ID_BYTES)

@@ -284,7 +284,7 @@ class Transport:
         for process, peer, is_inbound in observers:
             if process is not None:
                 process.add_event(
-                    "delay", process.peer.handle_transfer_delay, peer, seconds, is_inbound
+                    "delay", process.peer.handle_transfer_delay, peer, seconds, is_inbound, False
                 )
 
     def _record_late_frame(self, peer: int, departure_time: float) -> None:
@@ -299,7 +299,7 @@ class Transport:
         has_many_links = len(self._sockets) > MAX_UNMONITORED_LINK_COUNT
         if process and has_many_links and len(self._late_departures) >= MIN_LATE_CONNECTION_COUNT:
             process.add_event(
-                "delay", process.peer.handle_transfer_delay, self.index, seconds, False
+                "delay", process.peer.handle_transfer_delay, self.index, seconds, False, False
             )
             seconds += CHECK_INTERVAL_SECONDS
         if self._late_departures:

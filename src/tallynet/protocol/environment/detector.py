@@ -289,6 +289,7 @@ class FailureDetector:
 
     def send_ping(self, peer: int, padding: bytes = b"") -> None:
         self.start_round_trip(peer)
+        self.delays.record_ping()
         ping = Ping(self._get_height(), peer in self.suspected, padding=padding)
         self._outbox.send_message(peer, ping)
 
@@ -308,6 +309,7 @@ class FailureDetector:
         # A peer that can send but not receive suspects everyone, and must not appear reachable.
         if not ping.is_suspected:
             self.record_message(sender)
+        self.delays.record_ping()
         request_id = None if ping.payload is None else ping.payload.request_id
         height, padding = self._get_height(), ping.padding and PADDING
         own_state = not self._has_labels, round(self.delays.own_overload_seconds)

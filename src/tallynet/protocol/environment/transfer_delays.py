@@ -6,6 +6,7 @@ pings and repeated requests. See journal/hang-63-pings-fill-a-thin-uplink.md.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.clock import Clock
@@ -14,6 +15,10 @@ DELAY_MULTIPLE = 2  # a request and its answer each wait in a queue
 MAX_DELAY_SECONDS = 30.0
 # A link that was slow for one phase of a round is slow for the next, so the delay ends gradually.
 DECAY_SECONDS_PER_SECOND = 0.25
+# Peers with slow links look like an overload. So without packet loss, its delay grows only while
+# this many pings arrive or leave in a second. Fewer take under a sixth of 128 kbit/s.
+MIN_OVERLOAD_PINGS_PER_SECOND = 20
+MAX_OVERLOAD_STEP_SECONDS = 1.0  # for each sample
 
 
 class TransferDelays:
@@ -30,18 +35,25 @@ class TransferDelays:
         self._last_end_time = clock.now
         self._overload_end_times: dict[int, float] = {}  # by peer, as it has announced
         self._own_overload_end_time = -math.inf
+        count = MIN_OVERLOAD_PINGS_PER_SECOND
+        self._ping_times = deque([-math.inf] * count, maxlen=count)
 
     @property
     def own_overload_seconds(self) -> float:
         return self._compute_delay(self._own_overload_end_time)
 
-    def add_sample(self, peer: int, transfer_seconds: float) -> None:
+    def record_ping(self) -> None:
+        self._ping_times.append(self._clock.now)
+
+    def add_sample(self, peer: int, transfer_seconds: float, has_loss: bool) -> None:
         """If `peer` is `own_index`, the sample is the duration of an overload."""
         delay = DELAY_MULTIPLE * transfer_seconds
-        if peer == self._own_index:
-            self._own_overload_end_time = self._extend_delay(self._own_overload_end_time, delay)
-        else:
+        if peer != self._own_index:
             self._end_times[peer] = self._extend_delay(self._end_times.get(peer, -math.inf), delay)
+        elif has_loss or self._ping_times[0] > self._clock.now - 1:
+            if not has_loss:
+                delay = min(delay, self.own_overload_seconds + MAX_OVERLOAD_STEP_SECONDS)
+            self._own_overload_end_time = self._extend_delay(self._own_overload_end_time, delay)
 
     def add_overload(self, peer: int, delay_seconds: float) -> None:
         for end_times in (self._end_times, self._overload_end_times):

@@ -407,9 +407,18 @@ class Heartbeats:
         """Return the unexpired reports by sender, and discard the others."""
         now, reports = self._clock.now, served.reports[child]
         for sender in [sender for sender, report in reports.items() if now > report.expiry]:
-            if not self._detector.delays.get_delay(sender):  # a heartbeat can wait behind data
+            if not self._is_heartbeat_delayed(sender, reports[sender].expiry):
                 del reports[sender]
         return reports
+
+    def _is_heartbeat_delayed(self, peer: int, deadline: float) -> bool:
+        """Return whether a heartbeat that has missed `deadline` may still wait behind data."""
+        delay = self._detector.delays.get_delay(peer)
+        time = self._clock.now - delay
+        was_heard = self._detector.was_heard_since(
+            peer, time - self._timing.heartbeat_timeout_seconds
+        )
+        return delay > 0 and (time < deadline or was_heard)
 
     def _count_subtree(self, served: _ServedNode) -> int:
         children = self._history.epoch.layout.get_child_nodes(served.node)
@@ -437,6 +446,7 @@ class Heartbeats:
             # A child that does not reach the owner reports to a substitute.
             senders = [peer for peer in reports if peer not in suspected] or reports
             return reduce(operator.or_, (reports[peer].positions for peer in senders))
-        if self._clock.now >= served.report_deadline and not self._detector.delays.get_delay(owner):
+        deadline = served.report_deadline
+        if self._clock.now >= deadline and not self._is_heartbeat_delayed(owner, deadline):
             return NO_PEERS
         return Subset.from_subtree(layout, child).pack_set(layout.reachable)
