@@ -13,8 +13,11 @@ unchanged stamp, as rsync does, in a container that keeps no host record.
 
 ## Fix
 
-A copied `state/` is a restore unless the peer had been writing `commits`, and that file has its count. It is read even if it may not
-be written, so a move to a read-only directory is still a move. The stamp also has the database's inode.
+A copied `state/` is a restore unless `commits` is writable before and after the copy, and has its count. The stamp also has the database's inode.
+
+Failed: trusting a read-only `commits`, so that a move to a read-only directory stayed a move. That file keeps the count of a backup
+from just before it became read-only. A second model tester restored such a backup, and a final round got other labels.
+`test_witness_file_that_has_become_read_only_proves_no_move` shows that.
 
 ## Cost
 

@@ -209,13 +209,15 @@ async def test_restore_that_skips_the_stamp_is_detected_without_any_record(peer_
 
 
 @run_async
-async def test_directory_that_becomes_read_only_is_no_restore(peer_path, monkeypatch):
+async def test_witness_file_that_has_become_read_only_proves_no_move(peer_path, monkeypatch):
     await run_process(peer_path, commit_count=3)
-    copy_path = shutil.copytree(peer_path, peer_path.with_name("copy"))
+    backup_path = shutil.copytree(peer_path / "state", peer_path.with_name("backup"))
     allow_writes_only_in_state(monkeypatch)
-    for path in (peer_path, copy_path):
-        assert await run_process(path, commit_count=3) is DiskOrigin.COPIED
-        assert await run_process(path) is DiskOrigin.UNVERIFIED
+    assert await run_process(peer_path, commit_count=3) is DiskOrigin.COPIED
+    assert await run_process(peer_path) is DiskOrigin.UNVERIFIED
+    (peer_path / "state").rename(peer_path.with_name("discarded"))
+    backup_path.rename(peer_path / "state")
+    assert await run_process(peer_path) is DiskOrigin.RESTORED
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

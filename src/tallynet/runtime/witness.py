@@ -99,13 +99,12 @@ class Witness:
             inode = 0 if self._durable is None else os.fstat(self._durable).st_ino
             status = stamp_path.stat()
             self.stamp = f"{status.st_ino} {status.st_ctime_ns} {inode} {database_inode}"
-            self._durable_record = _read_witness_file(peer_path)
             prefix = _compute_record_prefix(peer_path, owner)
             records = [*map(_read_record, self._external)]
             if not member.is_intermittent:
                 records += _read_proven_records(prefix, private_key)
             self._host_record = max(records, default=CommitRecord())  # of any user
-            records.append(self._durable_record)
+            records.append(_read_record(self._durable))
             for descriptor in self._external:
                 proof = _compute_proof(descriptor, prefix, private_key)
                 with contextlib.suppress(OSError):  # its file system is full
@@ -151,7 +150,9 @@ class Witness:
         has_same_database = stored.database_inode in (0, actual.database_inode)
         is_state_copied = not (has_same_database and (has_same_ctime or is_original))
         # Only a move brings a current witness file along. Any other copy can be a backup.
-        is_witnessed = stored.witness_inode and _is_counted(header, self._durable_record)
+        # A read-only one keeps the count of a backup for ever.
+        has_witness_file = stored.witness_inode and actual.witness_inode
+        is_witnessed = has_witness_file and _is_counted(header, _read_record(self._durable))
         if is_state_copied and not is_witnessed:
             return DiskOrigin.RESTORED
         return None if is_original else DiskOrigin.COPIED
@@ -207,15 +208,6 @@ def _is_of_this_boot(descriptor: int) -> bool:
 
 def _read_boot_time() -> float:
     return time.time() - time.monotonic()
-
-
-def _read_witness_file(peer_path: Path) -> CommitRecord:
-    """A directory can be moved to where the peer may only read it."""
-    try:
-        with (peer_path / WITNESS_NAME).open("rb") as file:
-            return read_commit_record(file.fileno())
-    except (FileNotFoundError, PermissionError):
-        return CommitRecord()
 
 
 def _open_witness_file(peer_path: Path) -> int | None:
