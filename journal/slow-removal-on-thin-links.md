@@ -5,4 +5,5 @@
   for its decision is 150 s.
 - **Cause:** No step stalls. The first abort waits 60 s, since the round has a vote. The new server then copies six rounds, each in
   about 10 s, most of which is the pause that repair takes after a transfer. Polls and the second abort take the rest.
+- **A second case:** In seed 1103191, a replaced disk copied a round about every 10 s, and had not finished after the limit of 150 s.
 - **Result:** The code and the limit are unchanged. A shorter pause would take bandwidth from the open round.

@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 
-from tallynet.client import Client, ClientError
+from tallynet.client import Client, ClientError, RoundClosedError
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.protocol.interface import Key, Table
@@ -57,7 +57,14 @@ class Network:
             if round_number > 1:
                 self.clients[index].get_labels(round_number - 1, HANG_TIMEOUT_SECONDS)
             vote = np.full(PROBE_COUNT, label)
-            self.clients[index].submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS)
+            try:
+                self.clients[index].submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS)
+            except RoundClosedError:  # correct only after the whole straggler timeout
+                self.read_label(index, round_number)
+                record = self.clients[index].get_record(round_number)
+                timeout = read_genesis(self.directory).settings.straggler_timeout_seconds
+                assert index not in record.participants
+                assert record.proposed_time - record.quorum_time >= timeout
         assert {self.read_label(index, round_number) for index in indices} == {label}
 
     def read_label(self, index, round_number):

@@ -12,7 +12,13 @@ from tallynet.dashboard.snapshot import SnapshotReader
 from tallynet.protocol.interface import Table
 from tests.cluster.support import wait_until
 from tests.runtime.databases import execute_statement
-from tests.runtime.processes import WAIT, generate_vote, run_round, start_peers
+from tests.runtime.processes import (
+    WAIT,
+    generate_vote,
+    run_round,
+    run_round_with_stragglers,
+    start_peers,
+)
 
 DAMAGE = "checksum = checksum + 1"
 SHORT_FETCH_CODE = "from tallynet.runtime.api import routes; routes.MINIMUM_FETCH_SECONDS = 0.2"
@@ -32,7 +38,7 @@ def replace_disk(peer):
 def test_peer_that_cannot_write_has_a_missing_round(prepare_network):
     _, peers = prepare_network(3, straggler_timeout_seconds=1.0)
     start_peers(peers)
-    run_round(peers, 1)
+    run_round_with_stragglers(peers, 1, 1.0)
     wait_for_shares(peers)
 
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
