@@ -48,7 +48,7 @@ def test_vote_in_a_long_round_does_not_wait_for_the_next_ping_of_silent_holders(
 
 @pytest.mark.parametrize("cut_seconds", [40, 43, 46])
 def test_backup_stops_leading_once_no_peer_asks_for_it(cut_seconds):
-    """hang-72: the proposer's answers to its reports kept the backup in a duel with the leader."""
+    """hang-73: the proposer's answers to its reports kept the backup in a duel with the leader."""
     members = [build_member(index, accepts_inbound=index < 3) for index in range(9)]
     simulation = start_network(members, FIXED_RATES)
     admit_votes(simulation, [8])

@@ -35,11 +35,14 @@ class Ballots:
     def delay_ballot(self) -> None:
         self.start_time = self._clock.now + self._random.uniform(0, self._backoff)
 
-    def handle_preemption(self, higher_ballot: Ballot) -> None:
+    def handle_preemption(self, higher_ballot: Ballot, phase_seconds: float = 0.0) -> None:
+        """The competitor first gets time for two phases as long as the preempted one."""
+        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS)
         # The competing leader starts up to one ballot per poll interval while this process waits.
-        margin = math.ceil(self._backoff / self._timing.poll_interval_seconds) + 1
+        margin = math.ceil((min_delay + self._backoff) / self._timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin
         self.delay_ballot()
+        self.start_time += min_delay
         self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
 
     def reset_backoff(self) -> None:

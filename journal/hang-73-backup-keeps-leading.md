@@ -1,4 +1,4 @@
-# hang-72: a backup leader kept duelling with the leader after its cause had ended
+# hang-73: a backup leader kept duelling with the leader after its cause had ended
 
 ## Found
 

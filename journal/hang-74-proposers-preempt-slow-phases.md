@@ -1,0 +1,33 @@
+# hang-74: proposers preempted each other for minutes when each phase was slow
+
+## Found
+
+Searches of new simulator seeds; a developer, a model, traced them. In seed 1101707, two proposers of a bare quorum needed 113 s for one
+decision. In seed 1000071, 30 of 80 peers proposed under partial links, and none finished in 480 s. All figures are simulated.
+
+## Cause
+
+A phase takes 20 s or more if the relay tree must wait for silent peers. The backoff after a preemption was drawn from zero upwards,
+so the loser often returned before the winner had finished two phases.
+
+## Fix
+
+The loser first waits twice as long as its own phase had taken, up to 45 s, and then for the random backoff.
+
+- Seed 1101707 takes 43 s. With only a tiny change of the old delays, it took 62 to 105 s.
+- With three proposers and phases of 15 s, 12 runs take 59 to 160 s, and took 118 to 686 s.
+- With 60 peers at 128 kbit/s, of which 40% reach only a quarter of the others, the median round of 15 runs takes 148 s, and took 260 s.
+
+## Left
+
+The slowest of those 15 runs rose from 360 to 550 s, with 5 aborts. A proposer that can reach no quorum still preempts one that can. A poll
+without a ballot would end that, but changes the relay's protocol, and was not tried. Seed 1000071 runs differently since other
+changes, so it is not shown that this fix ends its stall.
+
+## Cost
+
+If the winner fails, the next ballot starts up to 45 s later.
+
+## Test
+
+`tests/simulation/test_duels.py`.

@@ -1,0 +1,35 @@
+"""Several proposers compete, as under partial links, and each phase of a ballot is slow."""
+
+import pytest
+
+from tallynet.protocol.roles.proposer.supervisor import Phase
+from tallynet.protocol.services.routing.relay import Relay
+from tests.simulation.support import FIXED_RATES, start_network, submit_votes
+
+PEER_COUNT = 7
+PHASE_SECONDS = 15  # as when each level of the relay tree waits for a silent peer
+
+
+def delay_acceptors(monkeypatch):
+    deliver_request, check_timeouts = Relay._deliver_request, Relay.check_timeouts
+
+    def deliver_old_requests(relay):
+        for broadcast in list(relay._broadcasts.values()):
+            if relay._clock.check_deadline(broadcast.start_time + PHASE_SECONDS):
+                deliver_request(relay, broadcast)
+        check_timeouts(relay)
+
+    monkeypatch.setattr(Relay, "_deliver_request", lambda relay, broadcast: None)
+    monkeypatch.setattr(Relay, "check_timeouts", deliver_old_requests)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_of_several_proposers_finishes_both_phases(monkeypatch, seed):
+    simulation = start_network(PEER_COUNT, FIXED_RATES, seed=seed)
+    delay_acceptors(monkeypatch)
+    for process in simulation.list_processes()[:3]:
+        proposer = process.peer._attempt._proposer
+        proposer._requests.should_lead = lambda candidates: True
+        proposer.supervisor._enter_phase(Phase.VOTING)
+    submit_votes(simulation, range(PEER_COUNT))
+    simulation.wait_for_round(1, 16 * PHASE_SECONDS)
