@@ -12,5 +12,6 @@
 
   The lost quorum now shows within 40 s, and none of the 8 phones is excluded.
 - **Tried without success:** To require many pings despite loss. With a queue of 0.2 s, the round of hang-63 then took over 240 s.
-- **Left:** If nearly all peers of a server have slow or lossy links, that still counts as an overload during a round.
-- **Tests:** The last two of `tests/simulation/test_overloaded_servers.py`, and the last of `tests/runtime/test_transfer_monitor.py`.
+- **Cost:** If nearly all peers of a server have slow links, or many have lossy ones, that still counts as an overload. With only
+  slow phones, 6 to 8 of the 8 still missed each round. So an overload also extends the straggler timeout, by up to 60 s. Then none did.
+- **Tests:** The last three of `tests/simulation/test_overloaded_servers.py`, and the last of `tests/runtime/test_transfer_monitor.py`.

@@ -63,3 +63,13 @@ def test_lasting_delay_hides_no_lost_quorum():
     report_delays(simulation, lambda _: range(5), 90)
 
     assert get_status(simulation, root).cause == "no_quorum"
+
+
+def test_overload_extends_the_straggler_timeout():
+    simulation = start_network(5, FIXED_RATES, straggler_timeout_seconds=30)
+    submit_votes(simulation, range(4))
+    report_delays(simulation, lambda process: [process.index], 50, has_loss=True)
+    assert simulation.last_final_round == 0
+
+    submit_votes(simulation, [4])
+    assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 5

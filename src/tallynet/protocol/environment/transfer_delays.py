@@ -42,6 +42,11 @@ class TransferDelays:
     def own_overload_seconds(self) -> float:
         return self._compute_delay(self._own_overload_end_time)
 
+    def compute_detection_delay(self) -> float:
+        """Return what the largest known overload adds to a ping interval plus its timeout."""
+        end_time = max([self._own_overload_end_time, *self._overload_end_times.values()])
+        return 2 * self._compute_delay(end_time)
+
     def record_ping(self) -> None:
         self._ping_times.append(self._clock.now)
 

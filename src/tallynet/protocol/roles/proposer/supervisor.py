@@ -299,6 +299,8 @@ class Supervisor:
         is_waiting = report.waiting_cells or report.cells != self._router.all_cells
         self._enter_phase(Phase.AWAITING_STRAGGLERS if is_waiting else Phase.DRAINING)
         start_time = self._start_times[Phase.AWAITING_STRAGGLERS]
+        # During an overload, a voter notices a broken connection that much later.
+        start_time += self._detector.delays.compute_detection_delay()
         if self._clock.check_deadline(start_time + self._settings.straggler_timeout_seconds):
             self._outbox.count_mark(Mark.STRAGGLER_TIMEOUT_EXPIRED)
             self._enter_phase(Phase.FORCED)
