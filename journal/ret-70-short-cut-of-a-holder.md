@@ -16,7 +16,7 @@ majority, reports the round until enough holders have confirmed that log and the
 loss can take a majority of the holders, the leader also waits for enough acceptors' replies to any entry; the others do once they suspect
 it. A polled holder that stays behind for 12 s repairs itself.
 
-Costs: two message types, which a round without a fault does not use, and one byte for each entry. A vote that is admitted while a holder
+Costs: two message types, which a round without a fault does not use, and one field in each entry. A vote that is admitted while a holder
 that the margin needs is down keeps the round missing until that holder returns or the attempt ends.
 
 Rejected: confirmations for every entry, with which a fleet that always votes would never report null. Excusing a holder whose host refuses

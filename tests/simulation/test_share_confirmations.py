@@ -7,6 +7,7 @@ from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
+    admit_votes,
     count_sent_messages,
     get_status,
     list_running_peers,
@@ -96,6 +97,21 @@ def test_new_disk_stays_unconfirmed_after_a_decision_omits_its_server(is_restart
     simulation.stop_peers([3])
     simulation.network.lost_types.clear()
     run_round(simulation, list_running_peers(simulation))
+    if is_restarted:
+        simulation.stop_peers(range(3))
+        start_peers(simulation, range(3))
+    check_missing_until_return(simulation, [3])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_decision_lists_a_holder_that_has_missed_votes(is_restarted):
+    simulation = start_servers_and_phones(4, 3)
+    admit_votes(simulation, [3])
+    cut = simulation.cut_off_peers([3])
+    simulation.stop_peers([3])
+    simulation.scheduler.advance_time(5)
+    assert 3 in run_round(simulation, list_running_peers(simulation)).decision.reachable
+    simulation.network.remove_cut(cut)
     if is_restarted:
         simulation.stop_peers(range(3))
         start_peers(simulation, range(3))

@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 
 # The first 8 bytes of a vote's digest. It tells apart two vectors of one voter in one attempt.
@@ -22,7 +22,8 @@ class CellEntry(Struct, frozen=True, array_like=True):
 
     admissions: Admissions
     is_close: bool = False
-    is_partial: bool = False  # a vote has the receipts of too few holders for its margin
+    # Of a *partial* entry: those without a receipt for a vote that has too few for its margin.
+    lacking_holders: PeerSet = NO_PEERS
 
 
 class CellState:
@@ -30,6 +31,7 @@ class CellState:
         self.admissions: Admissions = {}
         self.is_closed = False
         self.partial_length = 0  # of the log, up to its last partial entry
+        self.lacking_holders = NO_PEERS
         self._length = 0
         for entry in entries:
             self.apply_entry(entry)
@@ -47,7 +49,8 @@ class CellState:
         self.admissions.update(added)
         self.is_closed = entry.is_close
         self._length += 1
-        if entry.is_partial:
+        if entry.lacking_holders:
+            self.lacking_holders |= entry.lacking_holders
             self.partial_length = self._length
         return added
 

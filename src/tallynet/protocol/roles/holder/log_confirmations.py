@@ -1,7 +1,7 @@
 """Whether enough holders store this holder's log of the open attempt, and their fragments for it.
 
 A holder that has missed a vote cannot know that, so those that have its entry report the round. An
-entry that `is_partial` needs confirmations. Where the tolerated loss can take a commit's majority,
+entry that is partial needs confirmations. Where the tolerated loss can take a commit's majority,
 so does every entry: its leader gets them with the acceptors' replies, and the others need them only
 if they suspect it. The first leader candidate polls the holders, and the others ask that one.
 Only the status and the repair depend on this.

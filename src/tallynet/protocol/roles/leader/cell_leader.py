@@ -379,8 +379,8 @@ class CellLeader:
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
             required_count = count_required_holders(self._epoch.layout, self._cell)
-            counts = (self._tracker.count_receipts(*vote) for vote in batch.items())
-            entry = CellEntry(batch, is_close, any(count < required_count for count in counts))
+            lacking_holders = self._tracker.find_lacking_holders(batch, required_count)
+            entry = CellEntry(batch, is_close, lacking_holders)
             self._log.append_entry(entry, self._tracker.find_holders(batch))
 
     def _should_close(self, admissions: Admissions, is_drained: bool) -> bool:

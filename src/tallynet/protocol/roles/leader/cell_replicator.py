@@ -96,7 +96,7 @@ class CellReplicator:
             request: AcceptorRequest = append
             if start and not self._has_been_sent(holder, start):  # it has missed entries
                 request = leader.build_accept(self._lengths.get(holder, 0))
-            elif holder not in informed_holders or entry.is_partial:  # no reference has that flag
+            elif holder not in informed_holders or entry.lacking_holders:  # not in a reference
                 request = leader.build_accept(start)
             self._send_request(holder, request, start + 1)
         self._progress_time = self._clock.now

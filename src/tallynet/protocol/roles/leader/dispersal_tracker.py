@@ -112,9 +112,14 @@ class DispersalTracker:
             h for h, index in self._fragment_indices.items() if bitmap >> index & 1
         )
 
-    def count_receipts(self, voter: int, vote_id: VoteId) -> int:
-        """Return how many holders have reported their own fragment of the vote."""
-        return self._receipts[voter, vote_id].own_bitmap.bit_count()
+    def find_lacking_holders(self, votes: Admissions, required_count: int) -> PeerSet:
+        """Return the holders without a receipt for a vote that has fewer than `required_count`."""
+        bitmap = -1
+        for vote in votes.items():
+            if (own_bitmap := self._receipts[vote].own_bitmap).bit_count() < required_count:
+                bitmap &= own_bitmap
+        indices = self._fragment_indices.items()
+        return PeerSet.from_indices(holder for holder, index in indices if not bitmap >> index & 1)
 
     def request_missing_fragments(self, admitted: Admissions) -> None:
         self._update_placements()

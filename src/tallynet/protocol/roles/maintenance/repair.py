@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
-from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
@@ -23,6 +23,9 @@ from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.dispersal import FragmentKey
 from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
+from tallynet.protocol.records.cell_log import CellState
+from tallynet.protocol.records.decision import Final
+from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.log_recovery import LogRecovery, build_log_reply
 from tallynet.protocol.roles.maintenance.loss_probe import LossProbe
@@ -151,6 +154,7 @@ class Repair:
         self._epoch = epoch
         queue.handle_decisions(ended_store)
         self.confirmations.handle_decisions()
+        self._await_lacking_holders(previous)
         self.silent_servers.handle_decisions()
         self._vote_id_repair.handle_decisions()
         first_height = history.get_last_height(history.first_retained_round)
@@ -230,6 +234,14 @@ class Repair:
                 self._job = self._start_job(height)
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
+
+    def _await_lacking_holders(self, ended: Epoch) -> None:
+        """A `Final` can list a holder that has missed votes. The next commit deletes the log."""
+        decision = self._history.get_decision(ended.height)
+        if self._has_share and isinstance(decision.outcome, Final):
+            entries = read_acceptor_state(self._disk, ended.height, CELL_LOG).log.entries
+            holders = CellState(entries).lacking_holders & decision.reachable
+            self.confirmations.add_lacking_servers(holders, ended.round_number)
 
     def _find_last_stored_round(self) -> int:
         return (self.find_missing_round() or self._history.last_final_round + 1) - 1

@@ -3,10 +3,11 @@
 A server that lacks its share reports that only while it runs. So the other servers of the same old
 cell report the round too, until it has confirmed its share. The servers pass confirmations on, so
 that one that restarts needs none from a server that has stopped since. No decision shows that
-a server has a new disk, so the others store that fact. Only the status depends on this.
+a server has a new disk or has missed votes, so the others store that fact. Only the status depends
+on this.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -22,7 +23,8 @@ from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
-_KEY = Key(Table.CONFIRMATIONS, 1)  # of the servers with a new disk
+_KEY = Key(Table.CONFIRMATIONS, 1)  # of the servers that are known to lack fragments
+_RoundRanges = dict[int, tuple[int, int]]
 
 
 class _Assignment(NamedTuple):
@@ -55,9 +57,9 @@ class ShareConfirmations:
         self._first_height = history.height  # an earlier reply is about another share or disk
         self._confirmed_rounds: dict[int, int] = {}  # by server: `ShareReply.last_stored_round`
         self._responders = NO_PEERS
-        # By server with a new disk: the last round that it must confirm itself.
+        # By server: the first and the last round that it is known to lack, and must confirm itself.
         row = disk.read_row(_KEY)
-        self._wiped_rounds = {} if row is None else decode_value(row, dict[int, int])
+        self._lacking_rounds = {} if row is None else decode_value(row, _RoundRanges)
         self._awaited: dict[int, PeerSet] | None = None  # by round; None if it must be recomputed
 
     def find_missing_round(self) -> int | None:
@@ -85,24 +87,31 @@ class ShareConfirmations:
         self._retries = self._detector.create_retries()
         self._awaited = None
 
+    def add_lacking_servers(self, servers: Iterable[int], first_round: int) -> None:
+        """Await `servers` for the final rounds from `first_round` on."""
+        ranges = dict(self._lacking_rounds)
+        for server in servers:
+            if server != self._index:
+                previous_round, _ = ranges.get(server, (first_round, 0))
+                ranges[server] = (min(previous_round, first_round), self._history.last_final_round)
+        self._store_lacking_rounds(ranges)
+
     def build_reply(self, last_stored_round: int, is_wiped: bool) -> ShareReply:
         height = self._history.height
         return ShareReply(height, last_stored_round, is_wiped, dict(self._confirmed_rounds))
 
     def handle_reply(self, sender: int, reply: ShareReply) -> None:
-        last_round = self._history.last_final_round
-        if reply.is_wiped and reply.last_stored_round < last_round:
-            self._store_wiped_rounds(self._wiped_rounds | {sender: last_round})
+        if reply.is_wiped and reply.last_stored_round < self._history.last_final_round:
+            self.add_lacking_servers([sender], first_round=1)
         if self._first_height <= reply.height <= self._history.height:
             for peer in self._view.available - self._responders:
                 if (number := reply.confirmed_rounds.get(peer)) is not None:
                     self._confirmed_rounds[peer] = max(number, self._confirmed_rounds.get(peer, 0))
             self._confirmed_rounds[sender] = reply.last_stored_round
             self._responders |= PeerSet.from_indices([sender])
-            if reply.last_stored_round >= self._wiped_rounds.get(sender, 0):
-                self._store_wiped_rounds(
-                    {p: n for p, n in self._wiped_rounds.items() if p != sender}
-                )
+            ranges = dict(self._lacking_rounds)
+            if reply.last_stored_round >= ranges.pop(sender, (0, 0))[1]:
+                self._store_lacking_rounds(ranges)
             self._awaited = None
             self._clock.schedule_tick()
 
@@ -126,9 +135,9 @@ class ShareConfirmations:
             if peer != self._index and self._retries.should_transmit(peer, peer):
                 self._outbox.send_message(peer, ShareRequest(self._history.height))
 
-    def _store_wiped_rounds(self, rounds: dict[int, int]) -> None:
-        if rounds != self._wiped_rounds:
-            self._wiped_rounds, self._awaited = rounds, None
+    def _store_lacking_rounds(self, rounds: _RoundRanges) -> None:
+        if rounds != self._lacking_rounds:
+            self._lacking_rounds, self._awaited = rounds, None
             self._disk.write_row(_KEY, encode_value(rounds))
             self._disk.request_sync()
 
@@ -153,8 +162,9 @@ class ShareConfirmations:
             if peer != self._index and self._confirmed_rounds.get(peer, 0) < round_number
         )
         # The assignment counts an unavailable holder's own fragment for as long as it is present.
-        wiped = (peer for peer, number in self._wiped_rounds.items() if round_number <= number)
-        unconfirmed |= peers & PeerSet.from_indices(wiped)
+        ranges = self._lacking_rounds.items()
+        lacking = (peer for peer, (first, last) in ranges if first <= round_number <= last)
+        unconfirmed |= peers & PeerSet.from_indices(lacking)
         return unconfirmed if len(unconfirmed) > tolerated_count else NO_PEERS
 
 
