@@ -10,6 +10,7 @@ from tests.cluster.support import HANG_TIMEOUT_SECONDS
 PROGRAM = """
 import contextlib, signal, threading, time, weakref
 from tallynet.runtime.signals import REPEAT_INTERVAL_SECONDS, interrupt_until_exit
+from tallynet.runtime.signals import interrupt_on_termination
 
 with contextlib.suppress(KeyboardInterrupt), interrupt_until_exit():
     try:
@@ -27,6 +28,7 @@ with contextlib.suppress(KeyboardInterrupt), interrupt_until_exit():
     [
         "weakref.finalize(set(), signal.raise_signal, signal.SIGTERM)",
         "with contextlib.suppress(BaseException): signal.raise_signal(signal.SIGTERM)",
+        "with interrupt_on_termination(): weakref.finalize(set(), signal.raise_signal, 15)",
     ],
 )
 def test_signal_whose_exception_is_discarded_ends_the_command_after_its_cleanup(statement):

@@ -18,10 +18,13 @@ def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
     Further signals have no effect while that code runs. Without a handler, process 1 of a container
     would also ignore SIGTERM.
     """
+
+    def is_replaceable(handler: object) -> bool:
+        is_nested = getattr(handler, "__module__", None) == __name__
+        return not is_nested and handler not in (signal.SIG_IGN, None)
+
     _received_signals.clear()
-    return _replace_handlers(
-        _raise_interrupt, lambda handler: handler not in (signal.SIG_IGN, None)
-    )
+    return _replace_handlers(_raise_interrupt, is_replaceable)
 
 
 @contextlib.contextmanager
