@@ -19,14 +19,14 @@ links (`simulation/partial_links.py`) found the others, in 4 of its first 1,310 
 
 The choice of servers is a heuristic, since the proposer knows only the leaders' links. The seeds allow it 8 aborts in two rounds.
 
-**Left (hang-42),** in 1 of 1,854 later runs: the layout's only server reaches a quorum of outbound-only peers, but no other server.
+**Since fixed as [hang-42](hang-42-holder-without-servers.md),** in 1 of 1,854 later runs: the layout's only server reaches a quorum of outbound-only peers, but no other server.
 If the round needs the votes of those servers, it waits, since only the outbound-only peers could tell the proposer about them.
 
 An abort now also omits running holders, which the carry-over excuses after one search. Requiring three changed the result in none
 of 18 directed runs, because failed searches are repeated by other holders, so that change was dropped.
 
 **False `no_quorum`.** The report of a partly connected leader replaced that of a better one. The proposer's count now includes the
-peers that any current leader reaches. **Left (hang-41):** heartbeats that end at two roots are not added up, and a partly connected
+peers that any current leader reaches. **Continued in [hang-41](hang-41-heartbeats-of-two-roots.md):** heartbeats that end at two roots are not added up, and a partly connected
 proposer reports its own view. In 462 simulated runs, peers of the connected quorum reported `no_quorum` from heartbeats in 36
 and from a proposer in 50, for up to 70 s. In an idle network it lasts as long as the fault. Sending heartbeats to several roots was considered;
 it misses the case in which one side has a quorum.

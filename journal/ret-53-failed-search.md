@@ -22,7 +22,7 @@ The strict rule for all voters, which failed for ret-31, now applies only to the
 Costs: two message types. While over half of an aborted attempt's holders are down, the round stays missing until it ends or they are removed, even if
 they had no vote. After a restart or another abort, that holds even if their votes were carried.
 
-Limits: the holders poll only aborted attempts with one cell of up to 16 holders. With several cells, a server watches only the votes of its new cell.
+This fix covered only aborted attempts with one cell of up to 16 holders; [ret-71](ret-71-old-holders-of-larger-networks.md) covers the others.
 
 ## Test
 

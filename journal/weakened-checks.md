@@ -76,3 +76,21 @@ of hang-5 records the run that missed the original limit.
 
 It left one point unconfirmed: `test_reports_of_a_lost_vote...` changed its voter from 1 to 0, since voter 1 now sends no report. The rule
 that silence is no proof would explain that.
+
+## Verdicts after 11e97d8
+
+Another model that wrote none of the changes read each later change to an existing test, to the simulator and to the harness. It rejected three:
+
+| check | verdict | correction that it asked for |
+| --- | --- | --- |
+| A late vote in `test_restores.py` and `run_round_with_stragglers` | An immediate, false `round_closed` passed when injected, since the round then waits its whole timeout. | The refusal itself must come after that timeout. |
+| The expected failure of [min-51](min-51-running-phone-counts-as-silent.md) | The new partition test fails with both prototypes, as claimed. But a design is untried, so the old test is not shown to be wrong. | Keep the old test too, and the known issue. |
+| `test_server_that_fails_after_its_repair_leaves_no_round_missing` | The restart moved to 60 s after the failure. | Also run the old timing, which passes. |
+
+It accepted the others:
+
+- **As strict or stricter:** the refusal in `test_keys.py`, the size of a `Pong`, the abort reasons in `test_aborts.py`, and the audit's cut-off peer.
+- **The old check required a bug, or a limit that is gone:** the read-only witness file (disk-55), an overload with 30 late connections of 40 and no loss
+  (hang-80), and the capacity of `keys add` (ops-13).
+- **`vote_is_acknowledged_before_fsync`** is easier to catch, but the new directed test fails under the old patch; the reader ran that.
+- **learn-48** asks for less, since format 1 lacks the data that the old test needed. The changelog has that cost.
