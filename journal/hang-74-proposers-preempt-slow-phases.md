@@ -30,4 +30,4 @@ If the winner fails, the next ballot starts up to 45 s later.
 
 ## Test
 
-`tests/simulation/test_duels.py`.
+`tests/simulation/test_duels.py`. Its case with 12 proposers is expected to fail.

@@ -6,4 +6,5 @@
 - **Cause:** No step stalls. The first abort waits 60 s, since the round has a vote. The new server then copies six rounds, each in
   about 10 s, most of which is the pause that repair takes after a transfer. Polls and the second abort take the rest.
 - **A second case:** In seed 1103191, a replaced disk copied a round about every 10 s, and had not finished after the limit of 150 s.
+  With 128 kbit/s and round trips of a second, 20 rounds take 214 s and 40 take 421 s (simulated). No promise limits that time.
 - **Result:** The code and the limit are unchanged. A shorter pause would take bandwidth from the open round.

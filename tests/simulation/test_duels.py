@@ -6,7 +6,6 @@ from tallynet.protocol.roles.proposer.supervisor import Phase
 from tallynet.protocol.services.routing.relay import Relay
 from tests.simulation.support import FIXED_RATES, start_network, submit_votes
 
-PEER_COUNT = 7
 PHASE_SECONDS = 15  # as when each level of the relay tree waits for a silent peer
 
 
@@ -23,13 +22,23 @@ def delay_acceptors(monkeypatch):
     monkeypatch.setattr(Relay, "check_timeouts", deliver_old_requests)
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_one_of_several_proposers_finishes_both_phases(monkeypatch, seed):
-    simulation = start_network(PEER_COUNT, FIXED_RATES, seed=seed)
+def run_contested_round(monkeypatch, proposer_count, seed):
+    simulation = start_network(2 * proposer_count + 1, FIXED_RATES, seed=seed)
     delay_acceptors(monkeypatch)
-    for process in simulation.list_processes()[:3]:
+    for process in simulation.list_processes()[:proposer_count]:
         proposer = process.peer._attempt._proposer
         proposer._requests.should_lead = lambda candidates: True
         proposer.supervisor._enter_phase(Phase.VOTING)
-    submit_votes(simulation, range(PEER_COUNT))
+    submit_votes(simulation, simulation.nodes)
     simulation.wait_for_round(1, 16 * PHASE_SECONDS)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_of_several_proposers_finishes_both_phases(monkeypatch, seed):
+    run_contested_round(monkeypatch, 3, seed)
+
+
+@pytest.mark.xfail(strict=True, reason="hang-74: the backoff does not grow with the proposer count")
+def test_one_of_many_proposers_finishes_both_phases(monkeypatch):
+    for seed in range(5):
+        run_contested_round(monkeypatch, 12, seed)
