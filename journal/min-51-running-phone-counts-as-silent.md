@@ -37,3 +37,4 @@ one other check: whether a server has all labels.
 
 `tests/simulation/test_removals.py`: `test_minority_does_not_remove_phones_that_ran_until_the_partition` fails with either attempt, and
 `test_refused_removal_of_a_running_phone_names_a_working_remedy` with the old text.
+`test_running_phone_is_removed_without_a_confirmation` is expected to fail.

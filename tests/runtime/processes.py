@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -162,10 +163,11 @@ def run_round_with_stragglers(
     peers: list[PeerProcess], round_number: int, straggler_timeout_seconds: float
 ) -> bytes:
     """Like `run_round`, but a vote may be late if the round has waited for the whole timeout."""
-    replies = {
-        (index := peer.config.member.index): peer.put_vote(round_number, generate_vote(index))
-        for peer in peers
-    }
+    replies, start_time = {}, time.monotonic()
+    for peer in peers:
+        index = peer.config.member.index
+        replies[index] = reply = peer.put_vote(round_number, generate_vote(index))
+        assert reply.status == 200 or time.monotonic() - start_time >= straggler_timeout_seconds
     labels = read_agreed_labels(peers, round_number)
     record = peers[0].get_resource(f"/v1/rounds/{round_number}").parse_json()
     for index, reply in replies.items():

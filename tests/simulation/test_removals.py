@@ -380,6 +380,16 @@ def test_phones_that_are_gone_are_removed_with_a_confirmation():
     assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
 
 
+@pytest.mark.xfail(strict=True, reason="min-51: no poll shows that an intermittent peer runs")
+def test_running_phone_is_removed_without_a_confirmation():
+    members = [build_member(index, is_intermittent=index > 0) for index in range(4)]
+    simulation = start_network(members, FIXED_RATES)
+    run_round(simulation, range(4))
+    submit_removals(simulation, 0, [3])
+
+    wait_for_removal(simulation, [3])
+
+
 def test_minority_does_not_remove_phones_that_ran_until_the_partition():
     """The partition begins before a proposal of the removals reaches any peer, or after 60 s."""
     members = [build_member(index, is_intermittent=index >= 3) for index in range(15)]
