@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 
 from tallynet.client import Client, ClientError, RoundClosedError
+from tallynet.cluster.ledger import read_ledger
 from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
+from tallynet.cluster.recovery import recover_network
 from tallynet.protocol.interface import Key, Table
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import read_genesis
@@ -324,6 +326,15 @@ def test_address_of_a_lost_server_is_free_for_an_offline_signer(create_network, 
 
     request = create_request(tmp_path / "server", read_genesis(network.directory).members[1].port)
     run_command("membership", "sign", network.directory, request, "--output", tmp_path / "out.json")
+
+
+def test_retry_completes_a_command_that_ended_after_its_decision(create_network):
+    network = create_network(3)
+    network.stop_peers([1, 2])
+    recover_network(network.directory, network.clients[0], [1, 2], HANG_TIMEOUT_SECONDS)
+
+    assert "needs no recovery" in network.recover(0, "--after-round=1", "--lost=1", "--lost=2")
+    assert read_ledger(network.directory).removed_indices == {1, 2}
 
 
 def test_recovery_succeeds_with_a_read_only_ledger(create_network, monkeypatch):

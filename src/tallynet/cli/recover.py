@@ -12,6 +12,7 @@ from tallynet.cluster.recovery import (
     record_applied_removals,
     recover_network,
     repeat_reverted_removals,
+    select_unremoved_peers,
 )
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
@@ -61,7 +62,7 @@ def recover_without_quorum(
             f"--after-round {last_round}"
         )
     has_advanced = recover_network(directory, client, lost_peers, timeout)
-    if lost_peers and not has_advanced:
+    if lost_peers and not has_advanced and select_unremoved_peers(client, set(lost_peers)):
         raise OperatorError(
             "nothing was changed, since the network has a quorum; remove peers with "
             "`tallynet membership revoke`"

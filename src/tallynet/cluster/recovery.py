@@ -54,6 +54,12 @@ def has_recovery_decision(client: Client, first_height: int) -> bool:
     return any(decision.is_recovery for decision in iterate_decisions(client, first_height - 1))
 
 
+def select_unremoved_peers(client: Client, indices: set[int]) -> set[int]:
+    reader = RemovalReader()
+    reader.read_new_decisions(client)
+    return indices - reader.removed_indices
+
+
 def record_applied_removals(directory: Path, indices: set[int]) -> None:
     """Tell the ledger that a decision has removed `indices`, which frees their addresses."""
     with lock_directory(directory):
@@ -99,9 +105,7 @@ def _require_removals(client: Client, lost_peers: set[int]) -> None:
     """A decision without the removals, such as an adopted proposal, can restore the quorum."""
     if not lost_peers:
         return
-    reader = RemovalReader()
-    reader.read_new_decisions(client)
-    if registered := lost_peers - reader.removed_indices:
+    if registered := select_unremoved_peers(client, lost_peers):
         raise OperatorError(
             f"the network has a quorum again, but has not removed {format_peers(registered)}; "
             "finish with `tallynet membership revoke --confirm-loss` and `membership submit`"
