@@ -19,7 +19,7 @@ woke and reported `isolated`. The old server's next disk fetched their chain, an
   phone does not count, so it cannot make a server in an outage discard its disk. In a tie both sides report it, since neither can know which is right.
 - Conflicts with contacts are listed, and refuse a recovery while those servers answer.
 
-## Cost and limit
+## Cost, and what is open
 
 A wiped server that reaches no other server fetches from a phone only after their timeouts. It can then still get an abandoned chain, and
 likewise if the server that answers is behind the fork too; phones may have the last copy. It reports the conflict once the other servers answer.
@@ -28,3 +28,4 @@ likewise if the server that answers is behind the fork too; phones may have the 
 
 `tests/simulation/test_divergence.py`: `test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first`,
 `test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead` and `test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery`.
+With a cut of 30 s, the first is expected to fail. A removed server that still runs may be the one that is behind the fork; that is not tested.

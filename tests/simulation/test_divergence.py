@@ -9,6 +9,7 @@ from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.scenario import build_member
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     count_sent_messages,
     get_status,
@@ -143,7 +144,21 @@ def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
     assert get_status(simulation, 0).cause == "no_quorum"
 
 
-def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first():
+@pytest.mark.parametrize(
+    "cut_seconds",
+    [
+        1,
+        pytest.param(
+            30,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ViolationError,
+                reason="ops-62: a wiped peer that suspects all servers follows any phone",
+            ),
+        ),
+    ],
+)
+def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(cut_seconds):
     simulation = start_three_servers_and_a_phone()
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([0, 3])
@@ -152,7 +167,7 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
     simulation.start_peers([0])
     process = start_diverged_process(simulation, 3)
     simulation.nodes[0].process.receive_frame(3, [Ping(process.peer.requests.get_status().height)])
-    simulation.scheduler.advance_time(1)
+    simulation.scheduler.advance_time(cut_seconds)
     simulation.network.cuts.remove(cut)
 
     simulation.scheduler.advance_time(60)
