@@ -14,7 +14,7 @@ Only the servers that the last decision lists were awaited. The assignment count
 A server with a new disk announces that until its repair has ended, not only in its first attempt. The others store the fact on their disks, and
 wait for that server's own confirmation of each round that assigns it a fragment. No decision or restart ends the wait.
 
-Cost: two commits on the other servers of a small cell for each replaced disk. If the server stays down, the status is set until it is
+Cost: two commits on the informed servers for each replaced disk. If the server stays down, the status is set until it is
 removed, or a round finishes 10 minutes later.
 
 ## Test

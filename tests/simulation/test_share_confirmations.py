@@ -131,3 +131,18 @@ def test_server_that_fails_after_its_repair_leaves_no_round_missing():
     simulation.scheduler.advance_time(60)
     # A restarted holder needs server 2 for the log of the open round, but for no final one.
     assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
+
+
+def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks():
+    simulation = start_servers_and_phones(12, 5)
+    run_round(simulation, range(17))
+    for server in (10, 11):
+        wait_for_shares(simulation, TIMEOUT_SECONDS)
+        simulation.network.lost_types.add(FragmentsReply)
+        simulation.wipe_peer(server)
+        start_peers(simulation, [server])
+        simulation.scheduler.advance_time(1)
+        assert get_status(simulation, server).first_missing_round == 1
+        simulation.stop_peers([server])
+        simulation.network.lost_types.clear()
+    check_missing_until_return(simulation, [10, 11])

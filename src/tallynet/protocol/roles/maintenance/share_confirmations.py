@@ -8,6 +8,7 @@ on this.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from itertools import chain, islice
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -23,6 +24,8 @@ from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
+# Of each old cell: those with the lowest indices learn of every new disk, so they can count them.
+MAX_INFORMED_SERVER_COUNT = 16
 _KEY = Key(Table.CONFIRMATIONS, 1)  # of the servers that are known to lack fragments
 _RoundRanges = dict[int, tuple[int, int]]
 
@@ -118,13 +121,17 @@ class ShareConfirmations:
     def announce_share(self, build_reply: Callable[[], ShareReply]) -> None:
         """Call it on every check until this peer has repaired its new disk."""
         assignments = (item for items in self._assignments.values() for item in items)
-        groups = dict.fromkeys(item.peers for item in assignments if not item.tolerated_count)
-        for peer in dict.fromkeys(peer for peers in groups for peer in peers):
+        available = self._view.available
+        groups = (
+            islice(chain(peers & available, peers - available), MAX_INFORMED_SERVER_COUNT)
+            for peers in dict.fromkeys(item.peers for item in assignments)
+        )
+        for peer in dict.fromkeys(chain.from_iterable(groups)):
             if peer != self._index and self._retries.should_transmit((ShareReply, peer), peer):
                 self._outbox.send_message(peer, build_reply())
 
     def check_timeouts(self) -> None:
-        recipients = NO_PEERS
+        recipients = PeerSet.from_indices(self._lacking_rounds) & self._view.available
         for number, peers in self._get_awaited_peers().items():
             recipients |= peers
             for assignment in self._assignments[number]:
