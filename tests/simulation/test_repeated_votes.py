@@ -259,3 +259,12 @@ def test_vector_from_a_lost_disk_is_acknowledged_only_after_its_fsync():
 
     assert poll_vote(simulation, voter, FIRST) is VoteState.PENDING
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+
+
+def test_simulator_records_the_admission_that_a_leader_sends_to_itself():
+    simulation = start_network(len(PEERS))
+    leader, height = get_status(simulation, 0).cell_leader, simulation.chain.epoch.height
+    assert poll_vote(simulation, leader, FIRST) is VoteState.PENDING
+    simulation.scheduler.advance_time(10)
+
+    assert simulation.invariants.get_admitted_id(height, leader) is not None

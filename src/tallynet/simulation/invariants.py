@@ -127,6 +127,8 @@ class InvariantChecker:
                 raise ViolationError("role", detail)
             if table is Table.CLOSED_SET:
                 self._check_stored_set(height, int.from_bytes(name), decode_value(row, Admissions))
+            elif table is Table.ADMISSION:  # a leader's `Admission` for itself is in no frame
+                self.check_admission(height, process.index, row)
 
     def _check_cell_reply(self, process: Process, message: CellReply) -> None:
         self._check_reply_is_durable(message.height, CELL_LOG, message.reply)
