@@ -24,6 +24,8 @@ A server's return still causes an abort only if the poll reaches most holders, s
 - a1bf48b had the phones report the leaders' vote counts, and delayed the abort until the running voters were a quorum. On real peers,
   it dropped 4 of 4 votes once they were, and 3 of 3 that were acknowledged a second before the abort. It also caused
   [hang-72](hang-72-abort-waits-for-running-voters.md), and is removed.
+- Fixed timeouts for a tunnel. The tester of votes, a model, lost up to 4 of 4 votes that queued at one forwarder with 64 kbit/s. A slow
+  transfer from the forwarder now counts as one of the holder, and as progress of the carry-over.
 
 No rule for aborts can work. If a connected quorum has voted and the holders' side cannot decide, the round must finish without a link to
 the holders, so the votes must pass through a third peer.
@@ -40,6 +42,9 @@ A tunnel has one forwarder, and a searcher tries about 96 pairs of forwarder and
 are still dropped if their holders are three hops away, or if only a few peers of a large fleet reach them. Such holders are cut off from nearly
 all of the connected quorum. Finding every path needs a flood of the fleet after each real loss of holders; that was not tried.
 
+The leader sees only its own transfers. With 8 searchers behind a single forwarder at 32 kbit/s, 1 of 3 simulated runs still dropped votes, and
+one took over 900 s; the cause was not traced. With 4 searchers, or from 64 kbit/s, none of 15 did either.
+
 ## Tests
 
-`tests/simulation/test_tunnels.py`, in which the test of three hops is expected to fail, and `tests/protocol/test_tunnel_security.py`.
+`tests/simulation/test_tunnels.py`, in which the tests of what is left are expected to fail, and `tests/protocol/test_tunnel_security.py`.

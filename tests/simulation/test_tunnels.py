@@ -3,8 +3,13 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.simulation.link import LinkClass
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
     run_round,
@@ -136,3 +141,61 @@ def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder(
     submit_votes(simulation, servers + phones[6:])
 
     assert wait_for_participants(simulation, 1) >= {holder, *phones[:6]}
+
+
+@pytest.mark.parametrize(
+    ("uplink_kbps", "holder", "phone_count"),
+    [
+        (32, 4, 6),
+        (64, 4, 6),
+        pytest.param(32, 8, 11, marks=pytest.mark.xfail(strict=True, reason="vote-50")),
+    ],
+)
+def test_votes_are_awaited_while_they_queue_at_a_slow_forwarder(uplink_kbps, holder, phone_count):
+    omitted, phones = range(holder), range(holder + 1, holder + 1 + phone_count)
+    voters = range(phones.stop, phones.stop + len(omitted))
+    rates = [uplink_kbps if index in phones else 20_000 for index in range(voters.stop)]
+    members = [
+        build_member(index, rate, accepts_inbound=index <= holder, is_intermittent=index in voters)
+        for index, rate in enumerate(rates)
+    ]
+    genesis = build_genesis(Settings(probe_count=50_000, class_count=32_000), members)
+    links = tuple(LinkClass(1, rate, 20_000, 10) for rate in rates)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
+    start_peers(simulation, [holder, *phones, *voters])
+    admit_votes(simulation, voters)
+    simulation.stop_peers(voters)
+    cut_links(simulation, [holder], omitted)
+    start_peers(simulation, omitted)
+    for peer in (*omitted, *phones):
+        simulation.clients[peer].set_vector(1, [-1] * 50_000)
+    submit_votes(simulation, omitted)
+    wait_for_abort(simulation)
+    cut_links(simulation, [holder], phones[1:])
+    submit_votes(simulation, phones)
+
+    assert simulation.wait_for_round(1, 900).counted.keys() >= set(voters)
+
+
+@pytest.mark.parametrize(
+    ("server_count", "holder_count", "phone_count"),
+    [
+        (5, 3, 4),
+        (5, 4, 6),
+        pytest.param(12, 11, 16, marks=pytest.mark.xfail(strict=True, reason="hang-90")),
+    ],
+)
+def test_phones_dial_omitted_servers_that_rank_behind_their_backups(
+    server_count, holder_count, phone_count
+):
+    simulation, servers, _ = start_fleet(server_count, 0, phone_count)
+    holders, omitted = servers[:holder_count], servers[holder_count:]
+    phones = range(server_count, server_count + phone_count)
+    simulation.stop_peers(omitted)
+    cut_links(simulation, omitted, holders)
+    run_round(simulation, [*holders, *phones])
+    simulation.scheduler.advance_time(30)
+    simulation.start_peers(omitted)
+    submit_votes(simulation, voters := {*omitted, *phones})
+
+    assert wait_for_participants(simulation) == voters

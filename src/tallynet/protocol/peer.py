@@ -266,6 +266,7 @@ class Peer:
         self._clock.advance_time(now)
         self._detector.delays.add_sample(peer, seconds, has_loss)
         if is_inbound:
+            self._tunnels.handle_transfer_delay(peer, seconds)
             self.handle_activity(peer, now)
 
     def handle_reconnection(self, peer: int, now: float) -> None:

@@ -64,6 +64,7 @@ class Tunnels:
         self._get_registry = get_registry
         self._tag_message = tag_message
         self._tunnels: defaultdict[int, _Tunnel] = defaultdict(_Tunnel)  # by remote server
+        self.transfer_time = -math.inf  # when a long frame from a forwarder last advanced
 
     def probe_servers(self, servers: PeerSet) -> PeerSet:
         """Ping the suspected `servers` through forwarders. Call it on every tick of a wait.
@@ -85,6 +86,19 @@ class Tunnels:
         """Have each server without a tunnel probed again, with a new timeout."""
         for server in [peer for peer, item in self._tunnels.items() if item.forwarder is None]:
             del self._tunnels[server]
+
+    def find_max_delay(self) -> float:
+        """Return the seconds to add to a timeout for data that any tunnel may bring."""
+        servers = (peer for peer, item in self._tunnels.items() if item.forwarder is not None)
+        return self._detector.delays.find_max_delay(servers)
+
+    def handle_transfer_delay(self, forwarder: int, seconds: float) -> None:
+        """The answers of the servers behind `forwarder` queue behind its slow transfer."""
+        for server, tunnel in self._tunnels.items():
+            if tunnel.forwarder == forwarder:
+                self._detector.delays.add_sample(server, seconds, has_loss=False)
+                self.transfer_time = self._clock.now
+                tunnel.silence_time = max(tunnel.silence_time, self._clock.now)
 
     def handle_new_height(self) -> None:
         self._tunnels.clear()
@@ -140,7 +154,7 @@ class Tunnels:
             interval = PING_BACKOFF_SHARE * (now - tunnel.silence_time)
             interval = min(interval, timing.carry_timeout_seconds)
             tunnel.ping_time = now + max(interval, timing.ping_interval_seconds)
-        timeout = timing.demand_lease_seconds
+        timeout = timing.demand_lease_seconds + self._detector.delays.get_delay(server)
         if tunnel.forwarder is None:
             timeout = timing.dial_timeout_seconds
         if has_timed_out := self._clock.check_deadline(tunnel.silence_time + timeout):

@@ -57,7 +57,8 @@ class VoteSearch:
         has_fragments = any(e.stored_ids for a in self._answers.values() for e in a.values())
         if not self.find_silent_sources() and (self._find_admitted_id() or not has_fragments):
             return False
-        if self._clock.now >= self._start_time + self._timing.demand_lease_seconds:
+        deadline = self._start_time + self._timing.demand_lease_seconds
+        if self._clock.now >= deadline + self._tunnels.find_max_delay():
             return False  # some holder answers pings, but no request
         is_waiting = bool(self._tunnels.probe_servers(self.find_silent_sources()))
         detector, timeout = self._detector, self._detector.hedge_timeout_seconds

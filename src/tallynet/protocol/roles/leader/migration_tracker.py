@@ -134,7 +134,7 @@ class MigrationTracker:
         if self._epoch.attempt == 1:
             return
         detector, now = self._detector, self._clock.now
-        self._start_time = min(self._start_time, now)
+        self._start_time = max(min(self._start_time, now), self._tunnels.transfer_time)
         self._record_admissions(admitted)
         self._watch_silent_sources()
         self._replace_stalled_carriers()
@@ -184,6 +184,7 @@ class MigrationTracker:
 
     def _compute_timeout(self) -> float:
         delay = self._detector.delays.find_max_delay(self._cell.holders)
+        delay = max(delay, self._tunnels.find_max_delay())
         return self._timing.carry_timeout_seconds + CARRIERS_PER_TIMEOUT * delay
 
     def _is_uploading(self, voter: int) -> bool:

@@ -31,6 +31,8 @@ from tallynet.protocol.placement.subsets import Subset, check_set_limit
 from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROPOSER_COUNT
 
 MAX_NAMED_PEER_COUNT = 32  # unreachable peers in a reply, which every phone receives
+# Of a phone's parent. The limit keeps the phones of a large fleet from all dialling one server.
+MAX_DIALLED_CANDIDATE_COUNT = 8
 
 
 class _Report(NamedTuple):
@@ -243,6 +245,7 @@ class Heartbeats:
         server, now = self._find_server(served), self._clock.now
         if server != served.server or now >= served.send_time:
             self._ping_skipped_servers(served, server)
+            self._ping_omitted_servers(served)
             self._send_heartbeat(served, server)
         self._clock.schedule_check(served.send_time)
         if server is not None and self._clock.check_deadline(served.reply_deadline):
@@ -264,6 +267,16 @@ class Heartbeats:
                 skipped = [skipped[0], self._random.choice(skipped)]
             for peer in dict.fromkeys(skipped):
                 self._detector.send_ping(peer)
+
+    def _ping_omitted_servers(self, served: _ServedNode) -> None:
+        """Such a server may reach no other one, and its polls cannot dial an outbound-only peer."""
+        layout, member = self._history.epoch.layout, self._identity.certificate
+        omitted = layout.absent & layout.fleet_rule.servers
+        if omitted and not (member.is_dialable or member.is_intermittent):
+            candidates = dict.fromkeys(self._iterate_servers(served))
+            for peer in itertools.islice(candidates, MAX_DIALLED_CANDIDATE_COUNT):
+                if peer in omitted:
+                    self._detector.send_ping(peer)
 
     def _send_heartbeat(self, served: _ServedNode, server: int | None) -> None:
         now, count = self._clock.now, self._count_subtree(served)

@@ -1,0 +1,12 @@
+# hang-90: no phone dialled a returned server that reached only the phones, so a connected quorum stalled
+
+- **Found by:** the tester of votes, a model. It is a gap of [hang-42](hang-42-holder-without-servers.md).
+- **Symptom:** 2 of 5 servers returned without links to the other 3. They and the 4 phones voted, and the round stayed open.
+- **Cause:** A server cannot dial a phone. The phones sent heartbeats to two backups, and omitted servers rank behind those of the layout.
+- **Fix:** With each heartbeat, an outbound-only acceptor pings the omitted servers among the first 8 candidates of its parent.
+- **Failed:** A further copy of the heartbeat. Only the root's children learn that a server is missing, which were too few.
+- **Cost:** One ping or dial in 10 s from each such phone to each such server.
+- **Left:** With more than 8 servers, the omitted one can rank too low. Without that limit, every phone of a large fleet would dial
+  each absent server. The server can also report `no_quorum` until an abort gives it a role, since pings are not counted.
+- **Test:** `test_phones_dial_omitted_servers_that_rank_behind_their_backups` in `tests/simulation/test_tunnels.py`; its case of 12
+  servers is expected to fail.
