@@ -26,6 +26,7 @@ A server's return still causes an abort only if the poll reaches most holders, s
   [hang-72](hang-72-abort-waits-for-running-voters.md), and is removed.
 - Fixed timeouts for a tunnel. The tester of votes, a model, lost up to 4 of 4 votes that queued at one forwarder with 64 kbit/s. A slow
   transfer from the forwarder now counts as one of the holder, and as progress of the carry-over.
+- A padded answer to each copy of a ping: 1.4 MB from one holder in simulator seed 347. It now answers three.
 
 No rule for aborts can work. If a connected quorum has voted and the holders' side cannot decide, the round must finish without a link to
 the holders, so the votes must pass through a third peer.
@@ -44,6 +45,8 @@ all of the connected quorum. Finding every path needs a flood of the fleet after
 
 The leader sees only its own transfers. With 8 searchers behind a single forwarder at 32 kbit/s, 1 of 3 simulated runs still dropped votes, and
 one took over 900 s; the cause was not traced. With 4 searchers, or from 64 kbit/s, none of 15 did either.
+
+A searcher keeps its forwarder, so one phone sent 1.4 MB for 12 offline voters while five others sent none. Rotation was not tried.
 
 ## Tests
 

@@ -5,6 +5,8 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.messages.links import Pong, TunnelFrame
+from tallynet.protocol.messages.tallying import FragmentsRequest
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
@@ -199,3 +201,33 @@ def test_phones_dial_omitted_servers_that_rank_behind_their_backups(
     submit_votes(simulation, voters := {*omitted, *phones})
 
     assert wait_for_participants(simulation) == voters
+
+
+def list_forwarders(message_type, seconds):
+    """Return the forwarder of each tunneled `message_type` within `seconds` after an abort."""
+    simulation, _ = start_split_servers([0, 1], [2])
+    forwarders = []
+
+    def record_forwarders(process, destination, frame):
+        for item in frame:
+            is_own = type(item) is TunnelFrame and item.source == process.index
+            if is_own and {item.source, item.destination} == {0, 2}:
+                message = process.peer._tunnels._cipher.decrypt_frame(b"", item)
+                forwarders.extend([destination] if type(message) is message_type else [])
+
+    simulation.hooks.on_send.append(record_forwarders)
+    admit_offline_votes(simulation)
+    submit_votes(simulation, [2])
+    wait_for_abort(simulation)
+    simulation.stop_peers([1])
+    simulation.scheduler.advance_time(seconds)
+    return forwarders
+
+
+def test_holder_answers_only_some_copies_of_a_ping():
+    assert 0 < len(set(list_forwarders(Pong, seconds=10))) <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-50: no rotation of forwarders")
+def test_carried_votes_are_spread_over_the_forwarders():
+    assert len(set(list_forwarders(FragmentsRequest, seconds=30))) > 1

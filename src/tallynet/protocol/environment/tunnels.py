@@ -28,6 +28,8 @@ from tallynet.protocol.records.registry import Registry
 # The pings of one interval are divided among the silent servers.
 PINGS_PER_INTERVAL = 32
 MIN_PINGS_PER_SERVER = 2
+# A ping arrives through many forwarders at once, and each answer is padded.
+MAX_PONGS_PER_TICK = 3
 # The interval is this share of the duration of the silence, up to the carry timeout.
 PING_BACKOFF_SHARE = 0.5
 
@@ -42,6 +44,7 @@ class _Tunnel:
     ping_time: float = -math.inf  # of the next pings
     silence_time: float = math.inf  # of the first unanswered ping
     tried_forwarders: set[int] = field(default_factory=set)
+    pong_times: list[float] = field(default_factory=list)  # of this peer's recent answers
 
 
 class Tunnels:
@@ -124,9 +127,8 @@ class Tunnels:
                 self._outbox.send_message(frame.destination, frame)
             return None
         message = self._cipher.decrypt_frame(registry.members[frame.source].public_key, frame)
-        if type(message) is Ping:  # the padding shows that the path can carry fragments
-            pong = Pong(self._get_height(), padding=PADDING)
-            self._outbox.send_message(sender, self._build_frame(frame.source, pong))
+        if type(message) is Ping:
+            self._answer_ping(frame.source, sender)
             return None
         tunnel, now = self._tunnels[frame.source], self._clock.now
         is_confirmed = tunnel.forwarder is not None and tunnel.silence_time == math.inf
@@ -138,6 +140,16 @@ class Tunnels:
             return None
         self._outbox.count_mark(Mark.MESSAGE_TUNNELED)
         return message
+
+    def _answer_ping(self, server: int, forwarder: int) -> None:
+        """The padding shows that the path can carry fragments."""
+        tunnel, now = self._tunnels[server], self._clock.now
+        start_time = now - self._timing.tick_interval_seconds
+        tunnel.pong_times = [time for time in tunnel.pong_times if time > start_time]
+        if len(tunnel.pong_times) < MAX_PONGS_PER_TICK:
+            tunnel.pong_times.append(now)
+            pong = Pong(self._get_height(), padding=PADDING)
+            self._outbox.send_message(forwarder, self._build_frame(server, pong))
 
     def _probe_server(self, server: int, ping_count: int) -> bool:
         tunnel, timing, now = self._tunnels[server], self._timing, self._clock.now
