@@ -55,18 +55,23 @@ class Network:
             path.unlink(missing_ok=True)
 
     def run_round(self, indices, round_number, label):
+        submit_times = []
         for index in indices:
             if round_number > 1:
                 self.clients[index].get_labels(round_number - 1, HANG_TIMEOUT_SECONDS)
             vote = np.full(PROBE_COUNT, label)
+            submit_times.append(time.monotonic())
             try:
                 self.clients[index].submit_vote(round_number, vote, HANG_TIMEOUT_SECONDS)
             except RoundClosedError:  # correct only after the whole straggler timeout
+                timeout = read_genesis(self.directory).settings.straggler_timeout_seconds
+                refusal_time = time.monotonic()
                 self.read_label(index, round_number)
                 record = self.clients[index].get_record(round_number)
-                timeout = read_genesis(self.directory).settings.straggler_timeout_seconds
                 assert index not in record.participants
                 assert record.proposed_time - record.quorum_time >= timeout
+                quorum = -(-record.registered_count * 60 // 100)
+                assert refusal_time - submit_times[quorum - 1] >= timeout
         assert {self.read_label(index, round_number) for index in indices} == {label}
 
     def read_label(self, index, round_number):

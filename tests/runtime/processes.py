@@ -163,19 +163,21 @@ def run_round_with_stragglers(
     peers: list[PeerProcess], round_number: int, straggler_timeout_seconds: float
 ) -> bytes:
     """Like `run_round`, but a vote may be late if the round has waited for the whole timeout."""
-    replies, start_time = {}, time.monotonic()
+    replies, times = {}, [time.monotonic()]  # request i lasts from times[i] to times[i + 1]
     for peer in peers:
         index = peer.config.member.index
-        replies[index] = reply = peer.put_vote(round_number, generate_vote(index))
-        assert reply.status == 200 or time.monotonic() - start_time >= straggler_timeout_seconds
+        replies[index] = peer.put_vote(round_number, generate_vote(index))
+        times.append(time.monotonic())
     labels = read_agreed_labels(peers, round_number)
     record = peers[0].get_resource(f"/v1/rounds/{round_number}").parse_json()
-    for index, reply in replies.items():
+    for (index, reply), reply_time in zip(replies.items(), times[1:], strict=True):
         if index in record["participants"]:
             assert reply.status == 200
         else:
             assert reply.parse_json()["error"]["code"] == "round_closed"
             assert record["proposed_time"] - record["quorum_time"] >= straggler_timeout_seconds
+            quorum = -(-record["registered_count"] * 60 // 100)
+            assert reply_time - times[quorum - 1] >= straggler_timeout_seconds
     return labels
 
 
