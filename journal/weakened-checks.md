@@ -79,9 +79,9 @@ that silence is no proof would explain that.
 
 ## Verdicts after 11e97d8
 
-Another model that wrote none of the changes read each later change to an existing test, to the simulator and to the harness. It rejected three:
+Another model that wrote none of the changes read each later change to an existing test, to the simulator and to the harness. It rejected three, and corrected them:
 
-| check | verdict | correction that it asked for |
+| check | verdict | correction |
 | --- | --- | --- |
 | A late vote in `test_restores.py` and `run_round_with_stragglers` | An immediate, false `round_closed` passed when injected, since the round then waits its whole timeout. | The refusal itself must come after that timeout. |
 | The expected failure of [min-51](min-51-running-phone-counts-as-silent.md) | The new partition test fails with both prototypes, as claimed. But a design is untried, so the old test is not shown to be wrong. | Keep the old test too, and the known issue. |

@@ -118,6 +118,16 @@ def test_decision_lists_a_holder_that_has_missed_votes(is_restarted):
     check_missing_until_return(simulation, [3])
 
 
+def test_share_confirmations_survive_an_immediate_restart():
+    simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
+    start_peers(simulation, [1, 2])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    simulation.stop_peers([0, 2])
+    simulation.start_peers([0])
+    simulation.scheduler.advance_time(60)
+    assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
+
+
 def test_server_that_fails_after_its_repair_leaves_no_round_missing():
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     start_peers(simulation, [1, 2])
