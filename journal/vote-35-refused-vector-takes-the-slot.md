@@ -18,7 +18,9 @@ attempt.
 ## Cost
 
 If the first vector is lost with both its voter's disk and its holders, only that same vector can be submitted again
-in the round.
+in the round. That is open as a stall: in seed 2031, with a quorum of 100% and 5 of 11 disks wiped, the round stays at 10 votes.
+Freeing the slot once the search has proven the vector lost was not tried.
+`test_quorum_can_include_a_voter_whose_admitted_vector_is_lost` is expected to fail.
 
 ## Test
 

@@ -229,6 +229,25 @@ def test_refused_vector_stays_refused_while_the_acknowledged_one_is_unreachable(
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
 
 
+@pytest.mark.xfail(strict=True, reason="vote-35: a vector that no disk has keeps its voter's slot")
+def test_quorum_can_include_a_voter_whose_admitted_vector_is_lost():
+    members = [build_member(index, accepts_inbound=index < 9) for index in range(10)]
+    simulation, voter = start_network(members, holders_per_cell=3, quorum_percent=70), 9
+    simulation.clients[voter].set_vector(1, FIRST)
+    admit_votes(simulation, [voter])
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    wait_for_answer(simulation, voter, SECOND)
+    simulation.stop_peers(holders := simulation.chain.epoch.layout.get_cell(voter).holders)
+    simulation.wait_until(
+        lambda: get_status(simulation, voter).attempt > 1, TIMEOUT_SECONDS, "the abort"
+    )
+
+    wait_for_answer(simulation, voter, SECOND)
+
+    run_round(simulation, [peer for peer in range(voter) if peer not in holders])
+
+
 @pytest.mark.parametrize(
     ("values", "expected_state"),
     [(FIRST, VoteState.ACKNOWLEDGED), (SECOND, VoteState.ALREADY_VOTED)],
