@@ -1,10 +1,23 @@
-# A removal on thin links misses the simulator's limit (open)
+# ret-100: repair paused for round trips, so removals missed the simulator's limit
 
-- **Found by:** a search of new simulator seeds (502224). A developer, a model, traced it.
-- **Symptom:** Among four servers with 128 kbit/s and round trips above a second, a removal was proposed after 149 s. The limit
-  for its decision is 150 s.
-- **Cause:** No step stalls. The first abort waits 60 s, since the round has a vote. The new server then copies six rounds, each in
-  about 10 s, most of which is the pause that repair takes after a transfer. Polls and the second abort take the rest.
-- **A second case:** In seed 1103191, a replaced disk copied a round about every 10 s, and had not finished after the limit of 150 s.
-  With 128 kbit/s and round trips of a second, 20 rounds take 214 s and 40 take 421 s (simulated). No promise limits that time.
-- **Result:** The code and the limit are unchanged. A shorter pause would take bandwidth from the open round.
+## Found
+
+Searches of new simulator seeds (502224, 1103191, 1204923). With 128 kbit/s and round trips of a second, a server copied a round
+of a few hundred bytes every 10 s. Removals and disk replacements missed their limits of 150 and 300 s.
+
+## Cause
+
+Repair paused three times as long as a transfer took. Those 2 s were round trips, in which the link was idle. Larger transfers were meant to
+make up for that, but they grow only while they last under a second, and none exceeds one round.
+
+## Fix
+
+The pause follows the time that the fragments and their rebuilds would need at 32 kbit/s, if that is shorter. A transfer of 16 KB
+pauses as before, so repair takes no more of a busy link.
+
+Not built: subtracting a measured round trip, which includes the queue that the pause should drain. The first attempt missed the last transfer
+of each round, which ends on another path; seed 1204923 passed nevertheless.
+
+## Test
+
+`tests/simulation/test_repair_pacing.py`. The three seeds pass with unchanged limits.

@@ -7,6 +7,7 @@ removal of a server waits. An outbound-only peer has no share. What is proven lo
 lost, and is no longer missing.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -40,6 +41,7 @@ from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
 MAX_TRANSFER_FRAGMENT_COUNT = 16
+FRAGMENT_OVERHEAD_BYTES = 40  # of its message, and of its entry in the closed set
 # The CPU time to examine one height: to read its fragments, and to build its layout.
 EXAMINATION_SECONDS = 0.002
 EXAMINATION_SECONDS_PER_PEER = 1e-6
@@ -315,8 +317,8 @@ class Repair:
             data = self._height_states.get_store(job.height).get_fragment(*job.requested[0])
             budget.adjust_scale(is_full=len(job.requested) >= self._compute_transfer_count())
             self._fragment_bytes = len(data) if data else self._fragment_bytes
+            budget.end_transfer(max_bytes=self._estimate_transfer_bytes(job))
             job.requested, job.is_blocked, self._has_failed = [], False, False
-            budget.end_transfer()
         elif job.is_blocked or budget.is_transfer_overdue:
             self._blocked[job.height] = job.requested[-1] if job.requested else _FIRST_KEY
             self._has_failed = True
@@ -390,6 +392,13 @@ class Repair:
         count = min(MAX_TRANSFER_FRAGMENT_COUNT, TRANSFER_BYTES / self._fragment_bytes)
         return max(1, int(count * self._fragment_budget.scale))
 
+    def _estimate_transfer_bytes(self, job: _Job) -> float:
+        """Assume a rebuild of each vote, with a spare fragment. A failed search has no bound."""
+        store = self._height_states.get_store(job.height)
+        sizes = [len(store.get_fragment(*key) or b"") or math.inf for key in job.requested]
+        byte_count = sum(sizes) + FRAGMENT_OVERHEAD_BYTES * len(sizes)
+        return byte_count * (store.epoch.layout.slice_count + 1) if sizes else math.inf
+
     def _check_loss(self, job: _Job, silent_sources: PeerSet | None) -> bool:
         """Record a failed search. Return whether every server that can return has answered it."""
         if silent_sources is None:
@@ -416,7 +425,8 @@ class Repair:
         self._has_failed = job.height in self._lost
         peer_count = len(self._history.epoch.registry.members)
         self._fragment_budget.end_transfer(
-            EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count
+            EXAMINATION_SECONDS + EXAMINATION_SECONDS_PER_PEER * peer_count,
+            self._estimate_transfer_bytes(job),
         )
         self._height_states.get_store(job.height).save_fragments()
         self._disk.call_after_sync(handle_sync)

@@ -3,6 +3,7 @@
 Each transfer is followed by a pause in proportion to its duration. So repair slows down by itself
 on a slow or busy link, and when its sources are overloaded. A short transfer consists of round
 trips, in which the link is idle, so transfers grow until they last `TARGET_TRANSFER_SECONDS`.
+Round trips can be longer than that, so the size of a transfer also limits its pause.
 """
 
 import math
@@ -14,6 +15,7 @@ TRANSFER_BYTES = 16_000
 TRANSFER_TIME_PERCENT = 25
 TARGET_TRANSFER_SECONDS = 1.0
 MAX_TRANSFER_SCALE = 16
+MIN_LINK_BYTES_PER_SECOND = 4_000  # 32 kbit/s
 MIN_POLL_INTERVAL_SECONDS = 0.02
 POLL_INTERVAL_SHARE = 0.25  # of the transfer's age, which it overstates by at most that much
 
@@ -55,11 +57,15 @@ class RepairBudget:
     def reset_scale(self) -> None:
         self.scale = 1.0
 
-    def end_transfer(self, cpu_seconds: float = 0.0) -> None:
-        """`cpu_seconds` is work that the clock has not shown."""
+    def end_transfer(self, cpu_seconds: float = 0.0, max_bytes: float = math.inf) -> None:
+        """`cpu_seconds` is work that the clock has not shown.
+
+        The transfer has caused at most `max_bytes` of traffic on any link.
+        """
         now = self._clock.now
-        duration = now - min(self._start_time, now) + cpu_seconds
-        pause = duration * (100 / TRANSFER_TIME_PERCENT - 1)
+        duration = now - min(self._start_time, now)
+        busy_seconds = min(duration, max_bytes / MIN_LINK_BYTES_PER_SECOND) + cpu_seconds
+        pause = busy_seconds * (100 / TRANSFER_TIME_PERCENT - 1)
         self._start_time = math.inf
         self._resume_time = now + min(pause, self._timing.max_retry_delay_seconds)
         self._clock.schedule_check(self._resume_time)

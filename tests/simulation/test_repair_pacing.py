@@ -1,0 +1,24 @@
+"""Repair pauses for the time in which it can have used a link, and not for round trips."""
+
+from tallynet.protocol.genesis import Settings
+from tallynet.simulation.link import LinkClass
+from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.phases import REPAIR_TIMEOUT_SECONDS
+from tallynet.simulation.scenario import Scenario, build_genesis, build_member
+from tallynet.simulation.simulation import Simulation
+from tests.simulation.support import FIXED_RATES, PROBE_COUNT, run_round, start_peers
+
+
+def test_long_round_trips_leave_a_repair_within_the_liveness_limit():
+    settings = Settings(probe_count=PROBE_COUNT, class_count=5)
+    genesis = build_genesis(settings, map(build_member, range(4)))
+    links = (LinkClass(1, 128, 512, 250),)  # a round trip takes 1 s
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, links=links, timing=FIXED_RATES))
+    start_peers(simulation, range(4))
+    for _ in range(25):
+        run_round(simulation, range(4))
+    simulation.wipe_peer(3)
+    start_peers(simulation, [3])
+
+    wait_for_shares(simulation, REPAIR_TIMEOUT_SECONDS)
+    check_margins(simulation)
