@@ -114,8 +114,12 @@ def test_brief_absence_moves_no_fragment_of_an_earlier_round(monkeypatch):
     height = run_round(simulation, range(10)).decision.height
     simulation.stop_peers(range(3))
     run_rounds(simulation, 2)
-    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    peers = [process.peer.requests for process in simulation.list_processes()]
+    simulation.wait_until(
+        lambda: not any(peer.find_unrepaired_round() for peer in peers), TIMEOUT_SECONDS, "repair"
+    )
 
+    assert 1 in {peer.get_status().first_missing_round for peer in peers}
     stores = [p.peer._height_states.get_store(height) for p in simulation.list_processes()]
     assert {len(indices) for store in stores for indices in store.fragments.values()} == {1}
 

@@ -2,18 +2,21 @@
 
 import pytest
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.margins import check_margins, wait_for_shares
+from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    get_status,
     list_running_peers,
     read_tally,
     run_round,
     start_network,
     start_peers,
+    synchronize_unix_clocks,
 )
 from tests.simulation.test_carry_confirmations import check_round_stays_missing, is_round_missing
 from tests.simulation.test_maintenance import start_servers_and_phones
@@ -24,9 +27,12 @@ DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
 
 
 @pytest.mark.parametrize("is_reversed", [False, True])
-@pytest.mark.parametrize(("server_count", "holders_per_cell"), [(2, 96), (3, 96), (5, 96), (16, 3)])
+@pytest.mark.parametrize(
+    ("server_count", "holders_per_cell", "permitted_count"),
+    [(2, 96, 1), (3, 96, 2), (5, 96, 4), (16, 3, 1)],
+)
 def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
-    server_count, holders_per_cell, is_reversed
+    server_count, holders_per_cell, permitted_count, is_reversed
 ):
     members = [build_member(i, accepts_inbound=i < server_count) for i in range(PEER_COUNT)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)
@@ -39,7 +45,7 @@ def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
             simulation.wipe_peer(holder)
             wiped.append(holder)
             simulation.scheduler.advance_time(DETECTION_SECONDS)
-    assert wiped == holders[:-1]
+    assert wiped == holders[:permitted_count]
 
     start_peers(simulation, wiped)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
@@ -72,9 +78,6 @@ def test_open_round_is_missing_until_the_only_other_holder_is_removed(server):
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="ret-72: only one more disk is ensured"
-)
 def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers():
     simulation = start_network(10, FIXED_RATES)
     run_round(simulation, range(10))
@@ -84,6 +87,61 @@ def test_null_status_means_the_full_margin_without_the_disks_of_stopped_servers(
     simulation.scheduler.advance_time(DETECTION_SECONDS)
     if not is_round_missing(simulation, list_running_peers(simulation)):
         check_margins(simulation)
+
+
+def wipe_until_round_is_missing(simulation):
+    """Return the wiped servers, which stay down. Each null status must mean the margin."""
+    wiped = []
+    for holder in simulation.chain.epoch.layout.cells[0].holders:
+        if is_round_missing(simulation, list_running_peers(simulation)):
+            break
+        check_margins(simulation)
+        simulation.wipe_peer(holder)
+        wiped.append(holder)
+        simulation.scheduler.advance_time(DETECTION_SECONDS)
+    return wiped
+
+
+@pytest.mark.parametrize("remedy", ["start", "removal", "round"])
+@pytest.mark.parametrize(("server_count", "phone_count"), [(10, 0), (13, 0), (10, 6)])
+def test_round_is_missing_until_the_running_servers_have_the_margin(
+    server_count, phone_count, remedy, monkeypatch
+):
+    simulation = start_servers_and_phones(server_count, phone_count)
+    synchronize_unix_clocks(simulation, monkeypatch)
+    run_round(simulation, list_running_peers(simulation))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    wiped = wipe_until_round_is_missing(simulation)
+    simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds)  # the pings have paused
+    running = list_running_peers(simulation)
+    assert is_round_missing(simulation, running)
+
+    if remedy == "start":
+        start_peers(simulation, wiped)
+    elif remedy == "removal":
+        submit_removals(simulation, running[0], wiped)
+        wait_for_removal(simulation, wiped)
+    else:
+        run_round(simulation, running)
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    check_margins(simulation)
+
+
+def test_status_request_ends_an_old_suspicion():
+    simulation = start_network(7, FIXED_RATES)
+    run_round(simulation, range(7))
+    root = get_status(simulation, 0).proposer
+    observer, *others = (peer for peer in range(7) if peer != root)
+    cut = Cut(*map(PeerSet.from_indices, ([observer], others)))
+    simulation.network.cuts.append(cut)
+    simulation.scheduler.advance_time(DETECTION_SECONDS)
+    for peer in others:
+        simulation.nodes[observer].process.report_failure(peer)
+    simulation.scheduler.advance_time(5 * DETECTION_SECONDS)
+    simulation.network.remove_cut(cut)
+
+    assert is_round_missing(simulation, [observer])
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
 def test_closed_connections_to_running_servers_leave_no_round_missing():

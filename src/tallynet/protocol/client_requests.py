@@ -204,15 +204,19 @@ class ClientRequests:
         self._clock.advance_time(now)
         self._membership.submit_key_orders(orders)
 
-    def _find_missing_round(self) -> int | None:
+    def find_unrepaired_round(self) -> int | None:
+        """Return `first_missing_round` for the case that every silent server still has its disk."""
         attempt = self._get_attempt()
         rounds = (
             self._repair.find_missing_round(),
             self._repair.confirmations.find_missing_round(),
-            self._repair.silent_servers.find_missing_round(),
             None if attempt is None else attempt.find_missing_round(),
             None if self._is_ready() else self._finality.last_final_round + 1,
         )
+        return min(filter(None, rounds), default=None)
+
+    def _find_missing_round(self) -> int | None:
+        rounds = (self.find_unrepaired_round(), self._repair.silent_servers.find_missing_round())
         return min(filter(None, rounds), default=None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:

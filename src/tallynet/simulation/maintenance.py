@@ -102,8 +102,14 @@ class Maintenance:
         return devices
 
     def _wait_for_repair(self, node: Node) -> None:
+        """The status cannot count the disk of an offline voter, which this scenario keeps."""
+        servers = self._simulation.chain.epoch.layout.placement.servers
+        has_offline_server = not set(servers).issubset(self._list_running_peers())
+
         def is_repaired() -> bool:
             assert node.process is not None
+            if has_offline_server:
+                return node.process.peer.requests.find_unrepaired_round() is None
             return node.process.peer.requests.get_status().first_missing_round is None
 
         description = f"the repair of peer {node.index}"

@@ -87,6 +87,16 @@ def build_repair_view(layout: Layout, recently_reachable: PeerSet) -> RepairView
     )
 
 
+def has_enough_holders(cell: Cell, holder_count: int, loss_count: int) -> bool:
+    """As many fragments may be missing as when a vote is admitted."""
+    return holder_count >= max(cell.required_fragment_count, cell.slice_count + loss_count)
+
+
+def count_surviving_fragments(loads: Counter[int], lost_count: int) -> int:
+    """`loads` has each peer's number of fragments. The `lost_count` highest are lost."""
+    return sum(sorted(loads.values(), reverse=True)[lost_count:])
+
+
 @lru_cache(maxsize=4)
 def assign_stored_fragments(
     view: RepairView, height: int, cell: Cell, cell_count: int, reachable: PeerSet
@@ -100,8 +110,7 @@ def assign_stored_fragments(
     informed = view.present & reachable
     for holders in (informed, informed | view.available):
         peers = {index: peer for index, peer in enumerate(cell.holders) if peer in holders}
-        # As many fragments may be missing as when a vote is admitted.
-        if len(peers) >= max(cell.required_fragment_count, slice_count + loss_count):
+        if has_enough_holders(cell, len(peers), loss_count):
             return peers
     loads = Counter(peers.values())
     for index in range(MAXIMUM_FRAGMENT_COUNT):
@@ -109,7 +118,7 @@ def assign_stored_fragments(
             continue
         if index >= len(cell.holders):
             lost_count = max(loss_count, view.compute_random_loss_count(len(loads)))
-            if sum(sorted(loads.values(), reverse=True)[lost_count:]) >= slice_count:
+            if count_surviving_fragments(loads, lost_count) >= slice_count:
                 break
         candidates = view.layout.iterate_repairers(height, cell.index, index)
         peers[index] = _select_least_loaded(islice(candidates, view.ring_depth), loads)

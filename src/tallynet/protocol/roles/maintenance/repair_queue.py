@@ -157,7 +157,7 @@ class RepairQueue:
         cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices)
         stored = {cell: custody.get_stored_fragments(cell) for cell in cells}
         self._confirmations.set_assignments(epoch, stored)
-        self._silent_servers.set_fragment_peers(epoch, (item.values() for item in stored.values()))
+        self._silent_servers.set_fragment_peers(epoch, stored)
         return self._list_missed_assignments(epoch, view).union(
             (cell.index, fragment_index)
             for cell, peers in stored.items()

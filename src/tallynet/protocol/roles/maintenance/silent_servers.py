@@ -1,4 +1,4 @@
-"""The rounds that survive the loss of one more disk only if an unreachable server has its own.
+"""The rounds that have their margin only if an unreachable server still has its disk.
 
 No peer can tell whether the disk of a stopped server has been replaced. A server notices those
 whose connections fail, and the root of the heartbeats notices all. Only the status depends on this.
@@ -6,30 +6,48 @@ whose connections fail, and the root of the heartbeats notices all. Only the sta
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Mapping
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.custody import get_repair_view
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.placement.repairers import SMALL_RING_SIZE
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.repairers import (
+    MAX_SERVER_LOSS_PERCENT,
+    SMALL_RING_SIZE,
+    RepairView,
+    count_surviving_fragments,
+    has_enough_holders,
+)
 
 
 class _StoredCell:
-    def __init__(self, peers: Collection[int], slice_count: int) -> None:
-        """`peers` has the server of each fragment index."""
+    def __init__(self, cell: Cell, cell_count: int, peers: Collection[int]) -> None:
+        """`peers` has the server of each fragment index of `cell`, one of `cell_count`."""
+        self._cell = cell
+        self._cell_count = cell_count
         self._peers = tuple(peers)
         self._members = PeerSet.from_indices(peers)
-        self._slice_count = slice_count
 
-    def find_essential_peers(self, silent: PeerSet) -> PeerSet:
-        """Return its peers among `silent`, unless the others can lose one more disk."""
-        if not (silent := silent & self._members):
+    def find_essential_peers(self, silent: PeerSet, view: RepairView) -> PeerSet:
+        """Return its peers among `silent`, unless the others alone have the margin."""
+        if not (peers := silent & self._members):
             return NO_PEERS
-        loads = Counter(self._peers)
-        for peer in silent:
+        cell, loads = self._cell, Counter(self._peers)
+        for peer in peers:
             del loads[peer]
-        return silent if sum(sorted(loads.values())[:-1]) < self._slice_count else NO_PEERS
+        # A decision that omits the silent servers sets the same limit.
+        max_loss_count = max(1, len(view.ring - silent) * MAX_SERVER_LOSS_PERCENT // 100)
+        loss_count = min(view.compute_loss_count(self._cell_count), max_loss_count)
+        # A vote can be admitted without that many fragments of the reachable holders.
+        loss_count += len(cell.holders) - cell.required_fragment_count
+        if has_enough_holders(cell, len(loads), loss_count):
+            return NO_PEERS
+        random_loss_count = min(view.compute_random_loss_count(len(loads)), max_loss_count)
+        fragment_count = count_surviving_fragments(loads, max(loss_count, random_loss_count))
+        return peers if fragment_count < cell.slice_count else NO_PEERS
 
 
 class SilentServers:
@@ -50,19 +68,23 @@ class SilentServers:
         self._retries = detector.create_retries()
         self._cells: dict[int, list[_StoredCell]] = {}  # by final round
         self._check_time = -math.inf
+        self._demand_time = -math.inf  # of the last status request, or change of the silent servers
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
         # The silent servers, and the result of `_find_dependent_round` for them.
         self._cache: tuple[PeerSet, tuple[int | None, PeerSet]] | None = None
 
     def find_missing_round(self) -> int | None:
         """Only a server reports one: no other peer pings the servers that it suspects."""
+        self._demand_time = self._clock.now
         is_server = self._history.epoch.is_server(self._index)
         return self._get_dependent_round()[0] if is_server else None
 
-    def set_fragment_peers(self, epoch: Epoch, cells: Iterable[Collection[int]]) -> None:
-        """`cells` has the server of each fragment index, for cells of the final `epoch`."""
-        slice_count = epoch.layout.slice_count
-        self._cells[epoch.round_number] = [_StoredCell(peers, slice_count) for peers in cells]
+    def set_fragment_peers(self, epoch: Epoch, stored: Mapping[Cell, Mapping[int, int]]) -> None:
+        """`stored` has the server of each fragment index, for cells of the final `epoch`."""
+        cell_count = len(epoch.layout.cells)
+        self._cells[epoch.round_number] = [
+            _StoredCell(cell, cell_count, peers.values()) for cell, peers in stored.items()
+        ]
         self._cache = None
 
     def handle_decisions(self) -> None:
@@ -72,7 +94,8 @@ class SilentServers:
 
     def check_timeouts(self) -> None:
         """Ping the servers on which a round depends: in an idle network, no other message ends a
-        suspicion, and a server may send its heartbeats to another root.
+        suspicion, and a server may send its heartbeats to another root. The pings pause while
+        nothing changes and no client reads the status.
         """
         now, timing = self._clock.now, self._timing
         if now < self._check_time:
@@ -85,7 +108,10 @@ class SilentServers:
             for peer in servers
             if peer != self._index and not self._detector.was_heard_since(peer, start_time)
         )
-        for peer in self._get_dependent_round()[1]:
+        _, peers = self._get_dependent_round()
+        if self._demand_time < start_time:
+            return
+        for peer in peers:
             self._clock.schedule_check(self._check_time)
             if self._retries.should_transmit(peer, peer):
                 self._detector.send_ping(peer)
@@ -95,15 +121,17 @@ class SilentServers:
         silent = (self._detector.suspected | self._unlisted) & servers
         if self._cache is None or self._cache[0] != silent:
             self._cache = (silent, self._find_dependent_round(silent))
+            self._demand_time = self._clock.now
         return self._cache[1]
 
     def _find_dependent_round(self, silent: PeerSet) -> tuple[int | None, PeerSet]:
         """Return the first such round, and the servers of `silent` on which it depends."""
         if silent:
+            view = get_repair_view(self._history)
             rounds = {**self._cells, self._history.epoch.round_number: self._list_open_cells()}
             for number in sorted(rounds):
                 for cell in rounds[number]:
-                    if peers := cell.find_essential_peers(silent):
+                    if peers := cell.find_essential_peers(silent, view):
                         return number, peers
         return None, NO_PEERS
 
@@ -112,4 +140,4 @@ class SilentServers:
         layout = self._history.epoch.layout
         is_small = len(layout.repairers) <= SMALL_RING_SIZE
         cells = layout.cells if is_small else filter(None, [layout.get_cell(self._index)])
-        return [_StoredCell(cell.holders, cell.slice_count) for cell in cells]
+        return [_StoredCell(cell, len(layout.cells), cell.holders) for cell in cells]
