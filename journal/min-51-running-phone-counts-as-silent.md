@@ -25,8 +25,13 @@ remove the 12 phones on the other side, and finalize the next round with 3 votes
 1. The proposer's poll also reaches the phones of the batch, and those that answer are not silent.
 2. Likewise, but one decision records the batch, and a second applies it once the phones have answered a poll of a later height.
 
+A third applied the removal of under half of the fleet at once, and had a majority of the old registry confirm the next round. It passed the
+partition test, but removed phones cannot confirm. After the removal of 6 of 20 peers, a round with the votes of 10 of the other 14 was decided and did not become
+final (simulated). That replaces a refusal with a stall in which under 30% of the peers are absent.
+
 Not tried: a removal that takes effect only once a majority of the old registry has confirmed the decision that applies it, as for a
-round's result. Two registries would be valid meanwhile, which changes the rule of finality and its model.
+round's result. Two registries would be valid meanwhile, which changes the rule of finality and its model. A cut-off minority would also
+record the batch irrevocably, where it now refuses it.
 
 ## Fix
 
