@@ -13,7 +13,8 @@ woke and reported `isolated`. The old server's next disk fetched their chain, an
 
 ## Fix
 
-- A wiped peer fetches from a phone only once another server has answered, or all are suspected. Marking the phones as diverged would not
+- A wiped peer fetches from a phone only once every other server has answered or is suspected. One answer was too few: that server
+  can be wiped or removed too. Marking the phones as diverged would not
   suffice: one that wakes beside the empty disk knows of no conflict.
 - A peer without a quorum is also `diverged` if the conflicting servers are at least as many as the holders that it still reaches. A conflicting
   phone does not count, so it cannot make a server in an outage discard its disk. In a tie both sides report it, since neither can know which is right.
@@ -21,11 +22,13 @@ woke and reported `isolated`. The old server's next disk fetched their chain, an
 
 ## Cost, and what is open
 
-A wiped server that reaches no other server fetches from a phone only after their timeouts. It can then still get an abandoned chain, and
-likewise if the server that answers is behind the fork too; phones may have the last copy. It reports the conflict once the other servers answer.
+A wiped server that reaches no other server fetches from a phone only after their timeouts. It can then still get an abandoned chain:
+phones may have the last copy, and it sees the same in both cases. It reports the conflict once the other servers answer. Only discarding
+its database by itself would end that without the operator. That was not built: a server would delete data on the word of another chain.
 
 ## Test
 
 `tests/simulation/test_divergence.py`: `test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first`,
+`test_answer_of_another_wiped_server_does_not_make_a_phone_the_source`,
 `test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead` and `test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery`.
-With a cut of 30 s, the first is expected to fail. A removed server that still runs may be the one that is behind the fork; that is not tested.
+With a cut of 30 s, the first is expected to fail.

@@ -178,6 +178,30 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
     )
 
 
+def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
+    members = [build_member(index, is_intermittent=index == 5) for index in range(6)]
+    simulation = start_network(members)
+    decision = run_round(simulation, range(6)).decision
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([5])
+    for server in (0, 1):
+        simulation.wipe_peer(server)
+    cut = simulation.cut_off_peers([0, 1, 5])
+    simulation.start_peers([0, 1])
+    simulation.nodes[0].process.receive_frame(1, [Ping(1)])
+    phone = start_diverged_process(simulation, 5)
+    phone.peer._detector.send_ping(0)
+    phone.request_flush()
+    simulation.scheduler.advance_time(1)
+    simulation.network.remove_cut(cut)
+
+    simulation.scheduler.advance_time(60)
+
+    for server in (0, 1):
+        requests = simulation.nodes[server].process.peer.requests
+        assert requests.read_decision(decision.height) == decision.encoded
+
+
 def test_wiped_server_fetches_the_chain_of_a_phone_if_no_server_answers():
     simulation = start_three_servers_and_a_phone()
     simulation.stop_peers(range(3))

@@ -15,7 +15,10 @@ from tallynet.protocol.replication.freshness import Freshness
 
 
 class SourcePriority:
-    """Defers the height of any other peer until a server has answered, or all are suspected."""
+    """Defers the height of any other peer until each server has answered or is suspected.
+
+    The first that answers may be wiped or removed. The search ends with one that has that height.
+    """
 
     def __init__(
         self,
@@ -51,5 +54,5 @@ class SourcePriority:
             return False
         if source in (servers := self._history.epoch.registry.servers | self._contacts):
             return False
-        server = self._detector.select_peer(peer for peer in servers if peer != self._index)
-        return server is not None and not self._detector.was_heard(server)
+        unheard = (p for p in servers if p != self._index and not self._detector.was_heard(p))
+        return self._detector.select_peer(unheard) is not None
