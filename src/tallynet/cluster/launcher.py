@@ -99,8 +99,9 @@ def _spawn_peer(cluster: Cluster, peer: PeerEntry) -> psutil.Process:
         (os.POSIX_SPAWN_OPEN, 1, cluster.get_log_path(peer), log_flags, 0o600),
         (os.POSIX_SPAWN_DUP2, 1, 2),
     ]
-    # In its own process group, the peer receives no signal from the launcher's terminal.
-    pid = os.posix_spawn(command[0], command, os.environ, file_actions=file_actions, setpgroup=0)
+    # In its own session, the peer receives no signal from the launcher's terminal, and no SIGHUP if
+    # it is paused when the launcher exits.
+    pid = os.posix_spawn(command[0], command, os.environ, file_actions=file_actions, setsid=True)
     return psutil.Process(pid)
 
 
