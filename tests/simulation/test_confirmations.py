@@ -239,3 +239,59 @@ def test_lost_disks_are_reported_while_a_round_waits_for_confirmations():
     simulation.scheduler.advance_time(90)
 
     assert {get_status(simulation, peer).cause for peer in SERVERS[:2]} == {"no_quorum"}
+
+
+def start_mixed_fleet(server_count, outbound_only_count, intermittent_count):
+    """Return a simulation, its outbound-only acceptors and its intermittent peers."""
+    outbound_only = range(server_count, server_count + outbound_only_count)
+    intermittent = range(outbound_only.stop, outbound_only.stop + intermittent_count)
+    members = [
+        build_member(i, accepts_inbound=i < server_count, is_intermittent=i in intermittent)
+        for i in range(intermittent.stop)
+    ]
+    simulation = start_network(members, FIXED_RATES)
+    return simulation, outbound_only, intermittent
+
+
+def list_proposers(simulation):
+    epoch = simulation.chain.epoch
+    return list(
+        dict.fromkeys(filter(epoch.is_server, epoch.layout.iterate_proposers(epoch.height)))
+    )
+
+
+def cut_both_ways(simulation, first_peers, second_peers):
+    first, second = PeerSet.from_indices(first_peers), PeerSet.from_indices(second_peers)
+    simulation.network.cuts += [Cut(first, second), Cut(second, first)]
+
+
+@pytest.mark.parametrize(("outbound_only_count", "visitor_count"), [(5, 12), (7, 3)])
+def test_round_becomes_final_while_the_root_reaches_only_outbound_only_phones(
+    outbound_only_count, visitor_count
+):
+    """hang-131. With 3 visitors, neither side's servers have a majority from their children."""
+    simulation, outbound_only, intermittent = start_mixed_fleet(3, outbound_only_count, 12)
+    admit_votes(simulation, intermittent[:8])
+    simulation.stop_peers(intermittent)
+    run_round(simulation, range(outbound_only.stop))
+    simulation.scheduler.advance_time(5)
+    root, *others = list_proposers(simulation)
+    cut_both_ways(simulation, [root], [*others, *intermittent])
+    simulation.scheduler.advance_time(30)
+
+    simulation.start_peers(intermittent[:visitor_count])
+
+    simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
+
+
+@pytest.mark.parametrize(("server_count", "cut_count"), [(3, 1), (4, 2), (5, 2), (6, 1)])
+@pytest.mark.parametrize("step", [1, -1])
+def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count, cut_count, step):
+    """hang-131"""
+    simulation, _, _ = start_mixed_fleet(server_count, 6, 1)
+    servers = list_proposers(simulation)[::step]
+    cut_both_ways(simulation, servers[:cut_count], servers[cut_count:])
+    submit_votes(simulation, simulation.nodes)
+    simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS)
+
+    simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")

@@ -80,3 +80,31 @@ def test_vote_is_carried_over_for_a_running_voter_whose_uploads_are_lost():
     abort_attempt(simulation, 0)
 
     assert voter in run_round(simulation, servers).counted
+
+
+@pytest.mark.parametrize("change", ["join", "removal"])
+def test_repeated_membership_changes_do_not_restart_a_carry_over(change):
+    """hang-130: the carry-over of a quorum takes longer than the delay of a change."""
+    members = [build_member(i, 64, is_intermittent=i >= 3) for i in range(23)]
+    genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
+    links = (LinkClass(1, 64, 20_000, 10),)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=TIMING, links=links))
+    early_phones, late_phones = range(3, 16), range(16, 23)
+    start_peers(simulation, range(23))
+    for phone in early_phones:
+        admit_votes(simulation, [phone])
+    simulation.stop_peers(early_phones)
+    abort_attempt(simulation, 0)
+    submit_votes(simulation, late_phones)
+
+    for index in range(23, 53):
+        if change == "join":
+            simulation.add_node(build_member(index, accepts_inbound=False, is_intermittent=True))
+            simulation.start_peers([index])
+        else:
+            simulation.request_removal(simulation.nodes[0].process, [index])
+        simulation.scheduler.advance_time(20)
+        if simulation.last_final_round:
+            break
+
+    assert set(early_phones) <= simulation.wait_for_round(1, 1).counted.keys()

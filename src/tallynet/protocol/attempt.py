@@ -249,7 +249,7 @@ class Attempt:
         )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self._confirmations = ConfirmationExchange(
-            environment, detector, disk, random, epoch, finality, heartbeats.list_parents
+            environment, detector, disk, random, epoch, finality, heartbeats.list_recipients
         )
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self._handle_freshness_request,
@@ -307,8 +307,7 @@ class Attempt:
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        is_carrying = self.cell_leader.is_leading and self.cell_leader.is_carrying
-        is_incomplete = is_holder and (self._repair_time is not None or is_carrying)
+        is_incomplete = is_holder and (self._repair_time is not None or self._is_carrying)
         is_incomplete |= self._carry_confirmations.is_pending or self._log_confirmations.is_pending
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
@@ -375,11 +374,16 @@ class Attempt:
         if self._warm_up_time is None and self.is_ready:
             self._ensure_connections()
 
+    @property
+    def _is_carrying(self) -> bool:
+        return self.cell_leader.is_leading and self.cell_leader.is_carrying
+
     def _build_evidence(self) -> HandoverEvidence:
         parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
+            is_carrying=self._is_carrying,
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

@@ -81,7 +81,9 @@ class Sender:
     def is_server(self, _: Message) -> bool:
         return self._authorizer.chain.epoch.is_server(self.index)
 
-    def is_server_or_confirming_peer(self, message: history.ConfirmationRequest) -> bool:
+    def is_server_or_confirming_peer(
+        self, message: history.ConfirmationRequest | history.ConfirmationReply
+    ) -> bool:
         is_own = message.state == message.state.restrict_to_peer(self.index)
         return self.is_server(message) or (is_own and self.is_registered(message))
 
@@ -256,7 +258,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     relay.RelayChunk: Sender.serves_parent_node,
     relay.RelayReply: Sender.serves_node,
     history.ConfirmationRequest: Sender.is_server_or_confirming_peer,
-    history.ConfirmationReply: Sender.is_server,
+    history.ConfirmationReply: Sender.is_server_or_confirming_peer,
     # Votes and tallies.
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,

@@ -51,6 +51,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
     # An outbound-only responder reaches a parent that has a role in the layout.
     has_present_parent: bool = False
+    is_carrying: bool = False  # a responder leads a cell that expects a vote of an aborted attempt
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -67,6 +68,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.has_aborted_votes or other.has_aborted_votes,
             self.lacking_logs | other.lacking_logs,
             self.has_present_parent or other.has_present_parent,
+            self.is_carrying or other.is_carrying,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

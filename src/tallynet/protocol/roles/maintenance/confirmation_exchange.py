@@ -6,6 +6,8 @@ is no server sends only its own confirmation, and gets only the count.
 
 A parent can be cut off from the other servers. So an intermittent peer becomes ready only with the
 reply of its cell's leader, through which it also gets the proof that a quorum has answered.
+The state also goes to the backups of the heartbeats. A server that may be cut off asks the
+outbound-only acceptors that it hears, since those can be its only link to the other servers.
 """
 
 import math
@@ -56,6 +58,7 @@ class ConfirmationExchange:
         self._height = epoch.height
         self._layout = epoch.layout
         self._is_server = epoch.is_server
+        self._acceptors = epoch.registry.acceptors
         self._finality = finality
         self._list_parents = list_parents
         self._parents: dict[int, _Parent] = {}
@@ -71,7 +74,7 @@ class ConfirmationExchange:
 
     def handle_reply(self, sender: int, reply: ConfirmationReply) -> None:
         self._finality.merge_state(reply.state)
-        if self._select_leader() in (None, sender):
+        if self._is_server(sender) and self._select_leader() in (None, sender):
             self._finality.record_server_count(reply.confirmation_count)
         if (parent := self._parents.get(sender)) is not None:
             parent.state |= reply.state
@@ -95,6 +98,12 @@ class ConfirmationExchange:
             self._gossip_time = self._clock.now + self._compute_repeat_delay()
             self._clock.schedule_check(self._gossip_time)
             self._send_request(self._random.choice(list(self._layout.fleet_rule.servers)))
+            if self._is_server(self._index) and (peers := self._list_outbound_acceptors()):
+                self._send_request(self._random.choice(peers))
+
+    def _list_outbound_acceptors(self) -> list[int]:
+        peers = self._detector.list_heard_peers()
+        return [peer for peer in peers if peer in self._acceptors and not self._is_server(peer)]
 
     def _select_leader(self) -> int | None:
         """Return the server whose reply this peer needs to become ready, if there is one."""
@@ -125,17 +134,19 @@ class ConfirmationExchange:
     def _compute_repeat_delay(self) -> float:
         return self._timing.compute_ping_interval(self._clock.now - self._phase_time)
 
-    def _send_request(self, peer: int) -> None:
+    def _get_reported_state(self) -> ConfirmationState:
         state = self._finality.state
-        if not self._is_server(self._index):
-            state = state.restrict_to_peer(self._index)
+        return state if self._is_server(self._index) else state.restrict_to_peer(self._index)
+
+    def _send_request(self, peer: int) -> None:
         if peer != self._index:
-            self._outbox.send_message(peer, ConfirmationRequest(self._height, state))
+            request = ConfirmationRequest(self._height, self._get_reported_state())
+            self._outbox.send_message(peer, request)
 
     def _send_reply(self, peer: int) -> None:
         finality = self._finality
         if finality.height == self._height:  # otherwise the state may be that of a later round
             is_needed = finality.state.has_majority or self._is_server(peer)
-            state = finality.state if is_needed else EMPTY_STATE
+            state = self._get_reported_state() if is_needed else EMPTY_STATE
             reply = ConfirmationReply(self._height, state, finality.confirmation_count)
             self._outbox.send_message(peer, reply)

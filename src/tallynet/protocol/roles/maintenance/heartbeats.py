@@ -129,6 +129,11 @@ class Heartbeats:
         servers = (served.server for served in self._nodes.values())
         return [peer for peer in servers if peer is not None and peer != self._identity.index]
 
+    def list_recipients(self) -> list[int]:
+        """Return the parents, and the other peers that get copies of the heartbeats."""
+        backups = (peer for served in self._nodes.values() for peer in served.backups)
+        return self.list_parents() + [peer for peer in backups if peer != self._identity.index]
+
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 

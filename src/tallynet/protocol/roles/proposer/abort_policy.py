@@ -124,6 +124,8 @@ class AbortPolicy:
             return None
         if self._changes.key_orders:
             return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
+        if self._supervisor.is_voting and fleet.evidence.is_carrying:  # an abort would restart it
+            return None
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         if joins or plan.applied or plan.accepted or is_outdated:
