@@ -12,10 +12,13 @@ reached the quorum if that took longer than the gap between joins plus 66 s.
 
 ## Fix
 
-A poll now reports whether a cell leader still expects a carried vote (`HandoverEvidence.is_carrying`). Joins and removals wait until
+A poll now reports whether a cell leader is searching for a vote or dispersing one again (`HandoverEvidence.is_carrying`). Joins and removals wait until
 none does. A key order does not wait, since a revocation is urgent and the operator issues few.
 
 Restarting the delay at each admission would have needed no field. But votes that trickle in for hours would then block every join.
+
+The first version failed `test_new_contact_does_not_restart_the_delay_of_a_join`: it also waited for running peers that had never voted,
+and any carry-over postponed the abort to a poll 8 s later. Now only one that outlasts the abort's 6 s does.
 
 ## Cost
 

@@ -80,6 +80,7 @@ from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
+from tallynet.protocol.roles.proposer.tally_timeout import compute_tally_timeout
 from tallynet.protocol.roles.voter.outbound_connections import OutboundConnections
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
@@ -227,6 +228,7 @@ class Attempt:
             router,
             PendingChanges(environment, history),
             ReturnedServers(environment, history),
+            compute_tally_timeout(environment.identity.timing, history),
         )
         self._carry_confirmations = CarryConfirmations(
             environment,
@@ -307,7 +309,8 @@ class Attempt:
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        is_incomplete = is_holder and (self._repair_time is not None or self._is_carrying)
+        is_carrying = self.cell_leader.is_leading and self.cell_leader.is_carrying
+        is_incomplete = is_holder and (self._repair_time is not None or is_carrying)
         is_incomplete |= self._carry_confirmations.is_pending or self._log_confirmations.is_pending
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
@@ -374,16 +377,12 @@ class Attempt:
         if self._warm_up_time is None and self.is_ready:
             self._ensure_connections()
 
-    @property
-    def _is_carrying(self) -> bool:
-        return self.cell_leader.is_leading and self.cell_leader.is_carrying
-
     def _build_evidence(self) -> HandoverEvidence:
         parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
-            is_carrying=self._is_carrying,
+            is_carrying=self.cell_leader.is_leading and self.cell_leader.is_transferring_votes,
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

@@ -51,7 +51,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
     # An outbound-only responder reaches a parent that has a role in the layout.
     has_present_parent: bool = False
-    is_carrying: bool = False  # a responder leads a cell that expects a vote of an aborted attempt
+    is_carrying: bool = False  # `CellLeader.is_transferring_votes` of any responder
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:

@@ -135,6 +135,11 @@ class CellLeader:
         admissions, is_closed = self._get_committed()
         return not is_closed and self._migrations.is_pending(admissions)
 
+    @property
+    def is_transferring_votes(self) -> bool:
+        """Whether a vote of an aborted attempt is being searched for or dispersed again."""
+        return self.is_carrying and self._migrations.is_transferring(self._get_committed()[0])
+
     def get_carry_state(self) -> tuple[bool, bool]:
         """Return whether votes remain to be carried over, and whether a silent holder hides any.
 

@@ -92,6 +92,11 @@ class MigrationTracker:
             voter not in admitted and not self.is_slot_free(voter) for voter in self._cell.voters
         )
 
+    def is_transferring(self, admitted: Admissions) -> bool:
+        """Like `is_pending`, but without the running voters that have announced no vote yet."""
+        voters = itertools.chain(self._carriers, self._tracker.announced)
+        return any(voter not in admitted and not self.is_slot_free(voter) for voter in voters)
+
     def list_unsettled_voters(self, admitted: Admissions) -> list[int]:
         """Return those whose vote only an earlier attempt may have. No timeout settles one."""
         return [

@@ -41,6 +41,7 @@ class AbortPolicy:
         # the attempt without a result.
         self._stable_time = math.inf
         self._stable_count = 0
+        self._awaits_carry_over = False
 
     @property
     def is_waiting(self) -> bool:
@@ -124,13 +125,25 @@ class AbortPolicy:
             return None
         if self._changes.key_orders:
             return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
-        if self._supervisor.is_voting and fleet.evidence.is_carrying:  # an abort would restart it
+        if self._check_carry_over(fleet):
             return None
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         if joins or plan.applied or plan.accepted or is_outdated:
             return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
         return None
+
+    def _check_carry_over(self, fleet: FleetState) -> bool:
+        """Return whether joins and removals wait for a carry-over, which an abort would restart.
+
+        A short one ends while the timeout of the abort runs. Only a longer one cancels that.
+        """
+        deadline = self._stable_time + self._timing.abort_timeout_seconds
+        is_carrying = self._supervisor.is_voting and fleet.evidence.is_carrying
+        self._awaits_carry_over = is_carrying and (
+            self._awaits_carry_over or self._clock.now >= deadline
+        )
+        return self._awaits_carry_over
 
     def _is_stable(self, reachable: PeerSet, timeout: float) -> bool:
         """Return whether polls have found about this many peers for `timeout` seconds."""

@@ -68,13 +68,16 @@ class Proposer:
         router: Router,
         changes: PendingChanges,
         returned: ReturnedServers,
+        tally_timeout_seconds: float,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._settings = environment.identity.settings
         self._timing = environment.identity.timing
-        self.supervisor = Supervisor(environment, detector, disk, height_state, router)
+        self.supervisor = Supervisor(
+            environment, detector, disk, height_state, router, tally_timeout_seconds
+        )
         self._epoch = height_state.epoch
         self._acceptor = acceptor
         self._relay = relay

@@ -31,6 +31,7 @@ from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
 from tallynet.protocol.roles.proposer.loss_reports import LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
+from tallynet.protocol.roles.proposer.tally_timeout import describe_tally_timeout
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
@@ -65,6 +66,7 @@ class Supervisor:
         disk: Disk,
         height_state: HeightState,
         router: Router,
+        tally_timeout_seconds: float,
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -80,6 +82,7 @@ class Supervisor:
         self._needs_intermittent_peers = len(registry.acceptors) < self._vote_quorum
         self._height_state = height_state
         self._router = router
+        self._tally_timeout_seconds = tally_timeout_seconds
         self._detector = detector
         self._retries = detector.create_retries()
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
@@ -230,7 +233,6 @@ class Supervisor:
 
     def find_abort_cause(self) -> tuple[Mark, str] | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""
-        now, timing = self._clock.now, self._timing
         if blocked_cells := self.blocked_cells:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
             return Mark.ABORTED_FOR_CELL, reason
@@ -239,9 +241,8 @@ class Supervisor:
             return Mark.ABORTED_FOR_CELL, reason
         if (loss := self.losses.find_proven_loss()[1]) is not None:
             return Mark.ABORTED_FOR_LOST_VOTE, loss
-        if now > self._start_times[Phase.TALLYING] + timing.tally_timeout_seconds:
-            seconds = timing.tally_timeout_seconds
-            reason = f"the tally has not finished {seconds:g} s after the last Close"
+        if self._clock.now > self._start_times[Phase.TALLYING] + self._tally_timeout_seconds:
+            reason = describe_tally_timeout(self._tally_timeout_seconds)
             return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
         return None
 

@@ -1,0 +1,30 @@
+"""hang-132: a tally that always takes longer than its first timeout still finishes."""
+
+from tallynet.protocol.environment.timing import Timing
+from tallynet.protocol.messages.links import Pong
+from tallynet.protocol.messages.tallying import TaskResult
+from tests.simulation.support import list_abort_reasons, start_network, submit_votes
+
+TRANSFER_SECONDS = 50
+
+
+def test_tally_timeout_doubles_until_a_slow_tally_finishes():
+    simulation, start_times = start_network(6, Timing(tally_timeout_seconds=20)), {}
+
+    def delay_results(_process, _destination, frame):
+        now = simulation.scheduler.now
+        for index, message in enumerate(frame):
+            if type(message) is TaskResult and (
+                now < start_times.setdefault(message.height, now) + TRANSFER_SECONDS
+            ):
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, delay_results)
+    for round_number in (1, 2):
+        submit_votes(simulation, range(6))
+        simulation.wait_for_round(round_number, 400)
+        simulation.wait_for_catch_up(range(6), 10)
+
+    assert list_abort_reasons(simulation) == 2 * [
+        f"the tally has not finished {seconds} s after the last Close" for seconds in (20, 40)
+    ]
