@@ -145,6 +145,18 @@ def test_tally_is_read_through_a_peer_that_is_not_cut_off(peer, cause, cut_off_c
         audit_round([cut_off] * 2, ROUND)
 
 
+def test_phone_that_cannot_fetch_old_labels_counts_as_no_answer(peer):
+    """ops-101"""
+
+    def refuse_labels(*arguments):
+        raise UnavailableError(503, "unavailable", "no peer has supplied the labels")
+
+    phone, results = copy.copy(peer), []
+    phone.get_labels = refuse_labels
+    audit_round([phone, peer], ROUND, report_result=results.append)
+    assert "1 of 2 peers answered" in results[0] and results[-1].startswith("labels:")
+
+
 def test_one_peer_directory_is_enough(finished_round):
     output = run_command("audit", finished_round[0].directory / "peers/0001", "--round", 1)
     assert "1 of 1 peers answered" in output

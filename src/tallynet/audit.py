@@ -174,7 +174,7 @@ def _collect_answers(clients: Sequence[Client], round_number: int, timeout: floa
         try:
             digest = compute_vector_digest(client.get_labels(round_number, timeout))
             return _Answer(client, client.get_record(round_number), digest.hex())
-        except (PeerUnreachableError, CatchingUpError, NotFinalError) as error:
+        except (PeerUnreachableError, CatchingUpError, NotFinalError, UnavailableError) as error:
             return error
         except (UnauthorizedError, InvalidResponseError) as error:
             return error  # a peer of another host has this port, which another program uses here
