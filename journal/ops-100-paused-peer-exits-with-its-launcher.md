@@ -13,6 +13,9 @@ to an orphaned group with a stopped member. A peer stops at SIGHUP.
 
 Each peer gets its own POSIX session. The demo's learners keep their groups, since they must not outlive the demo.
 
+The first fix used `posix_spawn(setsid=True)`. Its tester, a model, showed that conda-forge's Python lacks that, so `cluster start` always failed there.
+The launcher now uses `subprocess`.
+
 ## Test
 
 `tests/cluster/test_launcher.py`: `test_paused_peer_outlives_its_launcher`.

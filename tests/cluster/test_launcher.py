@@ -9,6 +9,11 @@ from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import find_peer_processes
 
+def reject_setsid(*arguments, spawn=os.posix_spawn, **options):  # as conda-forge's Python does
+    assert not options.get("setsid")
+    return spawn(*arguments, **options)
+
+os.posix_spawn = reject_setsid
 start_cluster(cluster := load_cluster(pathlib.Path(sys.argv[1])))
 for _, process in find_peer_processes(cluster):
     process.suspend()

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -93,16 +94,15 @@ def run_cluster(
 
 def _spawn_peer(cluster: Cluster, peer: PeerEntry) -> psutil.Process:
     command = build_peer_command(cluster.get_peer_directory(peer))
-    log_flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND
-    file_actions = [
-        (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
-        (os.POSIX_SPAWN_OPEN, 1, cluster.get_log_path(peer), log_flags, 0o600),
-        (os.POSIX_SPAWN_DUP2, 1, 2),
-    ]
-    # In its own session, the peer receives no signal from the launcher's terminal, and no SIGHUP if
-    # it is paused when the launcher exits.
-    pid = os.posix_spawn(command[0], command, os.environ, file_actions=file_actions, setsid=True)
-    return psutil.Process(pid)
+    (log_path := cluster.get_log_path(peer)).touch(0o600)
+    with log_path.open("ab") as log:
+        # In its own session, the peer receives no signal from the launcher's terminal, and no
+        # SIGHUP if it is paused when the launcher exits.
+        child = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+        )
+    child.returncode = 0  # `child` must neither reap the peer nor warn that it still runs
+    return psutil.Process(child.pid)
 
 
 def _wait_for_peers(
