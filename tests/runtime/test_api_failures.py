@@ -194,6 +194,22 @@ def test_wiped_peer_that_cannot_write_has_no_pending_vote_in_a_final_round(prepa
     assert peer.put_vote(1, generate_vote(9)).get_error() == (409, "already_voted")
 
 
+def test_request_that_has_submitted_its_vector_never_gets_vote_unknown(prepare_network):
+    _, peers = prepare_network(3)
+    peers[0].start(
+        "import tallynet.protocol.roles.voter.voter as v; submit = v.Voter.submit_vote\n"
+        "def submit_once(self, vote):\n"
+        "    if self.state == 'none': return submit(self, vote)\n"
+        "    return v.VoteResult(v.VoteState.UNKNOWN)\n"
+        "v.Voter.submit_vote = submit_once"
+    )
+    start_peers(peers[1:])
+    wait_until(lambda: peers[0].get_status()["state"] == "ready")
+
+    assert peers[0].put_vote(1, generate_vote(0), "?timeout=3").status == 202
+    assert peers[0].put_vote(1, generate_vote(0)).get_error() == (409, "vote_unknown")
+
+
 def test_peer_that_hears_of_its_removal_refuses_votes(prepare_network):
     _, peers = prepare_network(3)
     peers[0].start(

@@ -200,6 +200,25 @@ def test_vote_whose_holders_are_all_gone_gets_a_definite_answer(is_disk_lost):
     assert wait_for_answer(simulation, 12, FIRST) is expected
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_voter_without_an_admission_or_a_closed_set_knows_its_only_vector(is_restarted):
+    voter = PEERS[-1]  # it is no holder, so it stores no closed set
+    simulation = start_network([build_member(i, accepts_inbound=i != voter) for i in PEERS])
+    simulation.clients[voter].set_vector(1, FIRST)
+    simulation.network.lost_types = {Admission, ClosedSetReply}
+    run_round(simulation, PEERS)
+    simulation.wait_for_catch_up([voter], TIMEOUT_SECONDS)
+    if is_restarted:
+        simulation.stop_peers([voter])
+        start_peers(simulation, [voter])
+    simulation.cut_off_peers([voter])
+
+    expected = VoteState.UNKNOWN if is_restarted else VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, FIRST) is expected
+    expected = VoteState.UNKNOWN if is_restarted else VoteState.ALREADY_VOTED
+    assert wait_for_answer(simulation, voter, SECOND) is expected
+
+
 def test_acknowledgement_is_repeated_although_the_abort_has_lost_the_vote():
     members = [build_member(index, is_intermittent=index == 12) for index in range(13)]
     simulation = start_network(members, holders_per_cell=3)

@@ -41,6 +41,7 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.replication.finality import Finality
+from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.voter.final_vote import check_final_vote
@@ -69,6 +70,7 @@ class ClientRequests:
     _repair: Repair
     _heartbeats: Heartbeats
     _finality: Finality
+    _freshness: Freshness
     _get_attempt: Callable[[], Attempt | None]
     _is_ready: Callable[[], bool]
     _is_write_stalled: Callable[[], bool]
@@ -128,9 +130,9 @@ class ClientRequests:
             return attempt.voter.submit_vote(vote)
         if 1 <= round_number <= self._history.last_final_round:
             decision, final = self._history.get_final(round_number)
-            index, height_states = self._identity.index, self._height_states
+            index, states = self._identity.index, self._height_states
             return check_final_vote(
-                index, vote, decision, final, self._disk, self._outbox, height_states
+                index, vote, decision, final, self._disk, self._outbox, states, self._freshness
             )
         return VoteResult(VoteState.ROUND_NOT_OPEN)
 

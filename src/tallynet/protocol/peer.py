@@ -229,6 +229,7 @@ class Peer:
             self._repair,
             self._heartbeats,
             self._finality,
+            self._freshness,
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,

@@ -126,6 +126,8 @@ class Routes:
             self._driver.schedule_flush()
             if result.state is VoteState.PENDING:
                 pending = result
+            if result.state is VoteState.UNKNOWN and pending is not None and not was_decided:
+                return None  # 409 claims no effect, but this request's vector may be counted
             if result.state is VoteState.ROUND_NOT_OPEN and not self._driver.is_ready:
                 return None  # the round may have opened since this peer closed its connections
             return None if result.state in (VoteState.PENDING, VoteState.CATCHING_UP) else result

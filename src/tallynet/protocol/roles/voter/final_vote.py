@@ -1,11 +1,13 @@
 """Answers a client that submits a vote for a round that is already final."""
 
-from tallynet.protocol.chain.saved_vote import find_admitted_attempt
+from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.protocol.chain.saved_vote import find_admitted_attempt, read_saved_vote
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import get_vote_id
 from tallynet.protocol.records.decision import Decision, Final
+from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.tallying.height_states import HeightStates
 
@@ -18,6 +20,7 @@ def check_final_vote(
     disk: Disk,
     outbox: Outbox,
     states: HeightStates,
+    freshness: Freshness,
 ) -> VoteResult:
     """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
     vote_id = get_vote_id(vote.digest)
@@ -33,11 +36,16 @@ def check_final_vote(
     if (counted_id := disk.read_row(key := Key(Table.ADMISSION, decision.height))) is None:
         store = states.get_store(decision.height)
         cell = store.get_voter_cell(voter)
-        if (closed_set := store.fetch_closed_set(cell)) is None:
-            if store.has_search_ended(cell):
-                return earlier or VoteResult(VoteState.UNKNOWN)
+        is_fresh = freshness.get_acceptor_status(aborted_heights.start) is AcceptorStatus.FRESH
+        if (closed_set := store.fetch_closed_set(cell)) is not None:
+            counted_id = closed_set[voter]
+        elif not store.has_search_ended(cell):
             return VoteResult(VoteState.PENDING, earlier_attempt)
-        disk.write_row(key, counted_id := closed_set[voter])
+        elif is_fresh and (saved := read_saved_vote(disk, decision.round_number)) is not None:
+            counted_id = get_vote_id(saved.digest)  # this peer has sent no other vector
+        else:
+            return earlier or VoteResult(VoteState.UNKNOWN)
+        disk.write_row(key, counted_id)
     if not disk.is_synced(Table.ADMISSION, decision.height):  # a crash would undo the answer
         disk.call_after_sync(outbox.notify_progress)
         return VoteResult(VoteState.PENDING, earlier_attempt)

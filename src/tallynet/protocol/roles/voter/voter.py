@@ -153,8 +153,12 @@ class Voter:
         """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
         heights = self._epoch.aborted_heights
         admitted = [h for h in heights if self._disk.read_row(Key(Table.ADMISSION, h)) is not None]
-        if not admitted or self._find_earlier_attempt(vote_id):
+        if self._find_earlier_attempt(vote_id):
             return None
+        if not admitted:  # holders may carry a saved vote over although its slices are damaged
+            saved = read_saved_vote(self._disk, self._epoch.round_number)
+            is_other = saved is not None and get_vote_id(saved.digest) != vote_id
+            return VoteState.ALREADY_VOTED if is_other and self._is_fresh else None
         # An attempt before those may have admitted `vote_id` from a disk that is lost.
         is_certain = self._is_fresh or admitted[0] == heights.start
         return VoteState.ALREADY_VOTED if is_certain else VoteState.UNKNOWN
