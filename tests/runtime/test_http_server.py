@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import socket
 
 import numpy as np
 import pytest
@@ -103,7 +104,7 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
 
 @run_async
 async def test_only_equal_tally_requests_share_a_body():
-    encoder, tally = NpzEncoder(3), count_votes(np.array([[0, 1, 2]]), 0)
+    encoder, tally = NpzEncoder(3), count_votes(np.zeros((1, 2**16), int), 0)
     wait = connection.ConnectionGroup().wait_for_capacity
     bodies = await asyncio.gather(*(encoder.encode_tally(key, wait, tally) for key in "aab"))
     assert bodies[0] is bodies[1] is not bodies[2]
@@ -139,3 +140,26 @@ async def test_tally_waits_for_an_earlier_reader_unless_that_stalls(
         second_body = (await second_response).partition(b"\r\n\r\n")[2]
     assert len(second_body) > BODY_BYTES
     assert (len(first_body) < len(second_body)) == is_disconnected
+
+
+@run_async
+async def test_progress_is_recorded_before_a_slow_reader_has_read_a_megabyte(monkeypatch):
+    """api-101: the kernel's default send buffer hid that much progress."""
+    has_progress = asyncio.Event()
+    monkeypatch.setattr(
+        connection.ConnectionGroup, "record_progress", lambda *_: has_progress.set()
+    )
+    loop = asyncio.get_running_loop()
+    async with serve_http(handle_request, 0, "the test") as port:
+        with socket.socket() as client:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+            client.setblocking(False)
+            await loop.sock_connect(client, (API_HOST, port))
+            await loop.sock_sendall(client, format_head(b"GET /shared"))
+            for _ in range(8):
+                await asyncio.wait_for(has_progress.wait(), 30)
+                await asyncio.sleep(0.1)  # until the buffers are full
+                has_progress.clear()
+                remaining_bytes = 2**19
+                while remaining_bytes:
+                    remaining_bytes -= len(await loop.sock_recv(client, remaining_bytes))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 import traceback
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
@@ -26,6 +27,7 @@ STALL_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 IDLE_TIMEOUT_SECONDS = 3_600
 _CHUNK_BYTES = 256 * 2**10
+MAX_SMALL_BODY_BYTES = _CHUNK_BYTES
 
 # An exception of a handler other than `ApiError` closes the connection with no answer, and is
 # logged unless it is a `ConnectionError`.
@@ -58,7 +60,7 @@ class ConnectionGroup:
 
     def record_progress(self, connection: "Connection", body: _Buffer) -> None:
         """A body that several connections send counts once."""
-        if len(body) <= _CHUNK_BYTES:
+        if len(body) <= MAX_SMALL_BODY_BYTES:
             return
         self.release_body(connection)
         self._bodies[connection], self._progress_polls[connection] = body, self._poll_count
@@ -99,6 +101,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # A larger send buffer would hide the progress of a slow reader.
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**17)
         self._group.connections.add(self)
         self.task = start_background_task(self._serve_requests())
 

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Hashable
 
 import numpy as np
 
+from tallynet.runtime.api.connection import MAX_SMALL_BODY_BYTES
 from tallynet.runtime.tasks import run_in_thread
 from tallynet.tally.histogram import Tally
 
@@ -15,7 +16,7 @@ _MAX_OVERHEAD_BYTES = 4_096  # of the archive and its arrays' headers
 
 
 class NpzEncoder:
-    """Encodes one tally at a time. Equal requests share a body while any of them sends it."""
+    """Encodes one large tally at a time. Equal requests share a body while any of them sends it."""
 
     def __init__(self, class_count: int) -> None:
         self._class_count = class_count
@@ -29,11 +30,13 @@ class NpzEncoder:
         tally: Tally | None = None,
     ) -> memoryview:
         """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
+        arrays = () if tally is None else (tally.row_offsets, tally.classes, tally.counts)
+        byte_count = _MAX_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
+        if byte_count <= MAX_SMALL_BODY_BYTES:
+            return _encode_npz(self._class_count, tally)
         async with self._lock:
             if (body := self._bodies.get(key)) is None:
-                if tally is not None:
-                    arrays = (tally.row_offsets, tally.classes, tally.counts)
-                    await wait_for_capacity(_MAX_OVERHEAD_BYTES + sum(a.nbytes for a in arrays))
+                await wait_for_capacity(byte_count)
                 body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
                 self._bodies[key] = body
         return body

@@ -1,5 +1,6 @@
 """The request handlers. openapi.py and docs/http-api.md describe them."""
 
+import asyncio
 import hashlib
 import time
 from collections.abc import Callable
@@ -47,6 +48,7 @@ DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
 # Tallies, and labels that a peer has missed, come from other peers. Without this minimum, a read
 # with the default timeout of 0 would fail on a healthy network.
 MINIMUM_FETCH_SECONDS = 10.0
+MINIMUM_CAPACITY_WAIT_SECONDS = 30.0  # below the time that `Client` waits beyond `timeout`
 _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
 # Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
 _WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
@@ -207,8 +209,18 @@ class Routes:
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
             raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
+        capacity_deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
+
+        async def wait_for_capacity(byte_count: int) -> None:
+            try:
+                async with asyncio.timeout(capacity_deadline - time.monotonic()):
+                    await request.wait_for_capacity(byte_count)
+            except TimeoutError:
+                message = "other clients of this peer are still reading large tallies"
+                raise ApiError(503, "unavailable", message) from None
+
         key = (round_number, start, stop)
-        body = await self._npz_encoder.encode_tally(key, request.wait_for_capacity, *tallies)
+        body = await self._npz_encoder.encode_tally(key, wait_for_capacity, *tallies)
         return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
