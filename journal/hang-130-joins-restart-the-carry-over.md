@@ -20,6 +20,9 @@ Restarting the delay at each admission would have needed no field. But votes tha
 The first version failed `test_new_contact_does_not_restart_the_delay_of_a_join`: it also waited for running peers that had never voted,
 and any carry-over postponed the abort to a poll 8 s later. Now only one that outlasts the abort's 6 s does.
 
+Its tester, a model, then blocked all joins and removals with a server that reached only the proposer. That server led its cell, could never
+commit, and reported a carry-over for ever. A blocked leader now reports none: `test_leader_that_cannot_commit_delays_no_membership_change`.
+
 ## Cost
 
 A joining phone must stay awake until the carry-over has ended. Continuous joins still make the servers disperse the same votes repeatedly.

@@ -9,8 +9,15 @@ from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
-from tests.simulation.support import admit_votes, get_status, run_round, start_peers, submit_votes
-from tests.simulation.test_carry_over import TIMING, abort_attempt, start_fleet
+from tests.simulation.support import (
+    admit_votes,
+    get_status,
+    list_abort_reasons,
+    run_round,
+    start_peers,
+    submit_votes,
+)
+from tests.simulation.test_carry_over import TIMING, abort_attempt, cut_links, start_fleet
 
 UPLINK_KBPS = 512
 VOTE_BYTES = 94_000
@@ -108,3 +115,18 @@ def test_repeated_membership_changes_do_not_restart_a_carry_over(change):
             break
 
     assert set(early_phones) <= simulation.wait_for_round(1, 1).counted.keys()
+
+
+@pytest.mark.parametrize("rank", range(4))
+def test_leader_that_cannot_commit_delays_no_membership_change(rank):
+    simulation, servers, phones = start_fleet(5, 20)
+    admit_votes(simulation, [*servers, *phones[:5]])
+    abort_attempt(simulation, 0)
+    proposer = next(simulation.chain.epoch.layout.iterate_proposers(simulation.chain.epoch.height))
+    others = [server for server in servers if server != proposer]
+    cut_links(simulation, [others.pop(rank)], others)
+    simulation.scheduler.advance_time(40)
+
+    abort_attempt(simulation, proposer)
+
+    assert list_abort_reasons(simulation) == 2 * ["peers are joining or being removed"]

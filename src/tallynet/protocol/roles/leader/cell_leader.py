@@ -138,6 +138,8 @@ class CellLeader:
     @property
     def is_transferring_votes(self) -> bool:
         """Whether a vote of an aborted attempt is being searched for or dispersed again."""
+        if self._log.is_blocked:  # it would never see the admissions of another leader
+            return False
         return self.is_carrying and self._migrations.is_transferring(self._get_committed()[0])
 
     def get_carry_state(self) -> tuple[bool, bool]:
