@@ -192,6 +192,15 @@ def test_second_spelling_of_a_cohort_is_refused(create_stopped_cluster):
     sign_device(directory, "c")
 
 
+def test_enrollment_key_knows_the_cohorts_of_earlier_phones(create_stopped_cluster):
+    cluster = create_stopped_cluster(1)
+    for name, cohort in (("a", "es"), ("b", "ES")):
+        run_command("membership", "request", name, "--outbound-only", "--cohort", cohort)
+    sign_device(cluster.directory, "a")
+    sign_order("add", cluster, "enroller")
+    assert "other peers have 'es'" in sign_device("enroller", "b", exit_code=1)
+
+
 def test_capacity_is_limited_only_by_the_unused_indices(create_stopped_cluster):
     cluster = create_stopped_cluster(1)
     sign_order("add", cluster, "a", "--capacity", 10**6)

@@ -34,8 +34,7 @@ def add_enrollment_key(
         indices = signer.allocate_indices(capacity)
         order = KeyOrder(0, "enroll", key.public_key, indices.start, indices.stop)
         orders = _append_order(signer, order)
-        contacts = signer.ledger.list_contacts()
-        write_ledger(path, replace(signer.ledger, joins=contacts, next_index=indices.start))
+        write_ledger(path, replace(signer.ledger, next_index=indices.start))
         write_new_file(path / ENROLLMENT_KEY_NAME, key.private_key)
         write_new_file(path / GENESIS_NAME, signer.genesis.encoded, PUBLIC_FILE_MODE)
     return orders
