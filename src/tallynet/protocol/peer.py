@@ -325,6 +325,9 @@ class Peer:
                 f"another chain of decisions runs on {format_peers(servers)}. To follow it, stop "
                 "this peer and move its state directory away; to abandon it, stop those servers"
             )
+        for source in (self._catch_up.source, self._sources.deferred_source):
+            if source is not None:
+                return f"peer {source} has later decisions, which this peer is still fetching"
         return self._attempt.submit_recovery(plan)
 
     def has_effects(self, deadline: float) -> bool:

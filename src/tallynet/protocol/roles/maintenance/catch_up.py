@@ -70,6 +70,11 @@ class CatchUp:
         # transport drops only equal copies, and a page changes with each decision of its sender.
         self._page_times: dict[tuple[int, int, int], float] = {}
 
+    @property
+    def source(self) -> int | None:
+        """The peer from which later decisions are being fetched."""
+        return self._source
+
     def reset_progress(self) -> None:
         """Forget what referred to the height that the peer has just left."""
         self._fetched.handle_new_height()

@@ -85,6 +85,7 @@ class Heartbeats:
         self._own: _ServedNode | None = None  # None while this peer is not registered
         self._nodes: dict[int, _ServedNode] = {}
         self._is_server_missing, self._server_check_time = False, -math.inf  # of the root's tree
+        self._search_index = environment.identity.index  # of the last server that was tried
         self._start_height(fleet_count=None)
 
     @property
@@ -251,6 +252,8 @@ class Heartbeats:
         if server != served.server or now >= served.send_time:
             self._ping_skipped_servers(served, server)
             self._ping_omitted_servers(served)
+            if server is None and not self._identity.certificate.is_dialable:
+                self._ping_next_servers()
             self._send_heartbeat(served, server)
         self._clock.schedule_check(served.send_time)
         if server is not None and self._clock.check_deadline(served.reply_deadline):
@@ -272,6 +275,13 @@ class Heartbeats:
                 skipped = [skipped[0], self._random.choice(skipped)]
             for peer in dict.fromkeys(skipped):
                 self._detector.send_ping(peer)
+
+    def _ping_next_servers(self) -> None:
+        """Try each in turn: a survivor may lack this peer's decisions, and cannot dial it."""
+        servers = list(self._history.epoch.registry.servers)
+        for _ in servers[:MAX_DIALLED_CANDIDATE_COUNT]:
+            self._search_index += 1
+            self._detector.send_ping(servers[self._search_index % len(servers)])
 
     def _ping_omitted_servers(self, served: _ServedNode) -> None:
         """Such a server may reach no other one, and its polls cannot dial an outbound-only peer."""

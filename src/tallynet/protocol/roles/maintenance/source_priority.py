@@ -37,6 +37,10 @@ class SourcePriority:
         self._report_height = report_height
         self._deferred_source = self._deferred_height = 0
 
+    @property
+    def deferred_source(self) -> int | None:
+        return self._deferred_source if self._deferred_height > self._history.height else None
+
     def handle_higher_height(self, sender: int, height: int, delay: float) -> None:
         if not self._should_defer(sender):
             self._report_height(sender, height, delay)
