@@ -94,3 +94,19 @@ It accepted the others:
   (hang-80), and the capacity of `keys add` (ops-13).
 - **`vote_is_acknowledged_before_fsync`** is easier to catch, but the new directed test fails under the old patch; the reader ran that.
 - **learn-48** asks for less, since format 1 lacks the data that the old test needed. The changelog has that cost.
+
+## Verdicts after fa3cc59
+
+A model that wrote none of the changes read those up to 63a5793, and e1d24e1. No benchmark changed. Three old checks were wrong: they required a null
+status while a server that the margin needs was down ([ret-72](ret-72-disk-of-a-stopped-server.md)). Two of their replacements were looser:
+
+| check | verdict | correction |
+| --- | --- | --- |
+| `Maintenance._wait_for_repair` | Any offline server excused the status. A mutant that reports every silent holder failed 8 of 10 seeds with the old check, and none with the new. | Require null if all peers are servers of one unchanged cell; 5 of the 10 then fail. Other fleets stay exempt: several cells (seed 169), scarce servers (5548) or a repaired round can need that disk. |
+| `test_disks_of_stopped_servers...`, cells of 3 | The status is stricter, but the test lost the recovery from 2 wiped holders. | Wipe the second one too, after the assertion. |
+
+It accepted the others:
+
+- **`test_brief_absence_moves_no_fragment_of_an_earlier_round`** keeps its faults and limit, and fails if repair starts without its delay.
+- **e1d24e1** excuses a refusal only for a stored admission that passes the checks of durability and uniqueness.
+- **As strict or stricter:** the database version in `test_storage.py`, the former expected failure of ret-72, and the launcher's test.

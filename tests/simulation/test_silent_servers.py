@@ -46,8 +46,12 @@ def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
             wiped.append(holder)
             simulation.scheduler.advance_time(DETECTION_SECONDS)
     assert wiped == holders[:permitted_count]
+    for holder in holders[permitted_count:-1]:  # the last holder alone must suffice for repair
+        simulation.wipe_peer(holder)
+        simulation.scheduler.advance_time(DETECTION_SECONDS)
+    assert is_round_missing(simulation, list_running_peers(simulation))
 
-    start_peers(simulation, wiped)
+    start_peers(simulation, holders[:-1])
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     read_tally(simulation, 0, 1)
 
