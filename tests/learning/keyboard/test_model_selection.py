@@ -128,6 +128,64 @@ def test_voted_messages_that_return_after_a_vote_are_not_held_out(tmp_path, task
     assert keyboard.compare_models().model.word_count == 0
 
 
+EDITS = {
+    "move_block": lambda lines: lines[40:] + lines[:40],
+    "move_one": lambda lines: lines[1:] + lines[:1],
+    "sort": sorted,
+    "reverse": lambda lines: lines[::-1],
+    "delete_alternate": lambda lines: lines[:190] + lines[190:270:2],
+}
+
+
+@pytest.mark.parametrize("edit_name", EDITS)
+def test_voted_messages_with_other_neighbors_are_not_held_out(tmp_path, task, edit_name):
+    lines = generate_independent_words(1, 301).splitlines(True)
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    edited = EDITS[edit_name](lines)
+    extended = edited[::-1] + generate_independent_words(2, 10).splitlines(True)
+    for current_lines, expected_count in ((edited, 0), (edited[::-1], 0), (extended, 100)):
+        path.write_text("".join(current_lines))
+        state = keyboard.get_state()
+        (keyboard := Keyboard(task, path)).set_state(state)
+        assert keyboard.compare_models().model.word_count == expected_count
+        keyboard.create_vote(None)
+
+
+def test_voted_part_of_a_moved_message_is_not_held_out(tmp_path, task):
+    lines = generate_independent_words(1, 300).splitlines(True)
+    lines[255:275] = ["".join(lines[255:275]).replace("\n", " ") + "\n"]
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    path.write_text("".join([*lines[:255], *lines[256:], lines[255]]))
+    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+    assert restarted.compare_models().model.word_count == 0
+
+
+def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tmp_path, task):
+    lines = generate_independent_words(1, 6000).splitlines(True)
+    lines[::3] = [word + "\n" for word in generate_independent_words(2, 200).split()]
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", ""))
+    word_counts = []
+    for start in range(0, 5001, 250):
+        path.write_text("".join(lines[start : start + 1000]))
+        state = keyboard.get_state()
+        (keyboard := Keyboard(task, path)).set_state(state)
+        keyboard.create_vote(None)
+        word_counts.append(keyboard.compare_models().model.word_count)
+    assert np.median(word_counts) > 650  # a tenth of the text has 700 words
+
+
+@pytest.mark.xfail(strict=True, reason="learn-100: one 16-bit match among many deleted messages")
+def test_single_moved_message_is_recognized_after_many_deletions(tmp_path, task):
+    lines = generate_independent_words(1, 1000).splitlines(True)
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    path.write_text("".join(lines[500:] + lines[:1]))
+    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+    assert restarted.compare_models().model.word_count == 0
+
+
 def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):
     events = []
 

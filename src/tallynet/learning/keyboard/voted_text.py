@@ -1,8 +1,9 @@
 """Recognizes the part of an edited text that the phone has voted, which its labels may contain."""
 
 import difflib
-import itertools
+import math
 import zlib
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,8 @@ from tallynet.learning.learner import Array
 from tallynet.learning.text import START_CLASS
 
 MAX_DELETED_MESSAGE_COUNT = 2**16
+# Its inverse is about the highest rate at which new messages are mistaken for moved ones.
+MIN_LIKELIHOOD_RATIO = 100
 
 
 def compute_message_checksums(text: Text) -> Array:
@@ -32,13 +35,9 @@ class VotedText(NamedTuple):
         message_count = int(starts.searchsorted(token_count, side="right")) - 1
         message_count *= message_count > 1  # a single checksum is never matched
         new, old = compute_message_checksums(text)[:message_count].tolist(), self.checksums.tolist()
-        merged: list[int] = []
-        operation = ""
-        for operation, *bounds in difflib.SequenceMatcher(None, new, old).get_opcodes():
-            merged += old[bounds[2] : bounds[3]]
-            merged += [] if operation == "equal" else new[bounds[0] : bounds[1]]
+        merged, has_same_end = _merge_checksums(new, old)
         checksums = np.array(merged[-len(new) - MAX_DELETED_MESSAGE_COUNT :], np.uint16)
-        if not token_count or (new and operation == "insert"):  # the record keeps its end
+        if not token_count or (new and has_same_end):
             return self._replace(checksums=checksums)
         remainder = Text(text.words, text.tokens[starts[message_count] : token_count])
         return VotedText(
@@ -46,23 +45,77 @@ class VotedText(NamedTuple):
         )
 
     def count_tokens(self, text: Text) -> int:
-        """Return the end of what edits and deletions have left of the voted text."""
-        if not len(self.checksums):
-            return min(int(self.remainder_count), len(text.tokens))
-        checksums = compute_message_checksums(text).tolist()
-        matcher = difflib.SequenceMatcher(None, checksums, self.checksums.tolist())
+        """Return the end of what edits, moves and deletions have left of the voted text."""
+        if not len(self.checksums) and not self.remainder_count:
+            return 0
+        checksums, voted = compute_message_checksums(text).tolist(), self.checksums.tolist()
+        matcher = difflib.SequenceMatcher(None, checksums, voted)
         # One checksum alone can match by chance.
         blocks = [block for block in matcher.get_matching_blocks() if block.size > 1]
-        start, voted_start, size = max(blocks, default=(0, len(self.checksums), 0))
-        starts: list[int] = _list_message_starts(text)[start + size :].tolist()
-        length = int(self.remainder_count)
-        if voted_start + size == len(self.checksums):
-            return min(starts[0] + length, len(text.tokens))
-        for first, end in itertools.pairwise(starts):  # a message before the remainder is gone
-            prefix = Text(text.words, text.tokens[first : min(first + length, end)])
+        start, voted_start, size = max(blocks, default=(0, len(voted), 0))
+        aligned_count = start + size
+        starts: list[int] = _list_message_starts(text).tolist()
+        end = max(
+            starts[_count_voted_messages(checksums, voted, aligned_count)],
+            self._find_remainder_end(text, starts[aligned_count:]),
+        )
+        if voted_start + size == len(voted):  # the remainder may follow, with an edit
+            end = max(end, starts[aligned_count] + int(self.remainder_count))
+        return min(end, len(text.tokens))
+
+    def _find_remainder_end(self, text: Text, starts: list[int]) -> int:
+        """Return the end of the remainder's first match at one of `starts`, or 0."""
+        for first, end in zip(starts, starts[len(self.remainder_checksums) :], strict=False):
+            prefix = Text(text.words, text.tokens[first:end][: int(self.remainder_count)])
             if np.array_equal(compute_message_checksums(prefix), self.remainder_checksums):
                 return first + len(prefix.tokens)
-        return starts[0]
+        return 0
+
+
+def _merge_checksums(new: list[int], old: list[int]) -> tuple[list[int], bool]:
+    """Return the multiset union in the order of `new`, and whether its end is only in `old`."""
+    deleted_counts = Counter(old) - Counter(new)
+    merged: list[int] = []
+    new_end = 0
+    for operation, *bounds in difflib.SequenceMatcher(None, new, old).get_opcodes():
+        for checksum in [] if operation == "equal" else old[bounds[2] : bounds[3]]:
+            if deleted_counts[checksum]:
+                deleted_counts[checksum] -= 1
+                merged.append(checksum)
+        if operation != "insert":
+            merged += new[bounds[0] : bounds[1]]
+            new_end = len(merged)
+    return merged, new_end < len(merged)
+
+
+def _count_voted_messages(checksums: list[int], voted: list[int], aligned_count: int) -> int:
+    """Extend the first `aligned_count` of `checksums` over the rest of `voted`, in any order.
+
+    A new message can match a deleted one, by a collision or as a repeated phrase. So this is a
+    CUSUM test of "half of the messages here are unaligned voted ones" against "all are new".
+    """
+    voted_counts = Counter(voted)
+    unaligned_counts = voted_counts - Counter(checksums[:aligned_count])
+    unaligned_total = unaligned_counts.total()
+    # The Good-Turing estimate of how often a checksum that occurs once recurs in as many messages.
+    frequencies = Counter(voted_counts.values())
+    singleton_rate = min(1, 2 * frequencies[2] / max(1, frequencies[1]))
+    message_count = aligned_count
+    score = threshold = math.log(MIN_LIKELIHOOD_RATIO)
+    for index, checksum in enumerate(checksums[aligned_count:], aligned_count):
+        ratio = 0.5
+        if unaligned_counts[checksum]:
+            moved_probability = unaligned_counts[checksum] / unaligned_total
+            repeat_count = max(singleton_rate, voted_counts[checksum] - 1)
+            new_probability = max(2**-16, repeat_count / len(voted))
+            ratio = max(1, (1 + moved_probability / new_probability) / 2)
+            unaligned_counts[checksum] -= 1
+            unaligned_total -= 1
+        # A text with no recognized message is probably a replacement, so it needs more evidence.
+        score = max(0 if message_count else -threshold, score + math.log(ratio))
+        if score >= threshold:
+            score, message_count = threshold, index + 1
+    return message_count
 
 
 def _list_message_starts(text: Text) -> Array:
