@@ -30,6 +30,11 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
 
     Each trainable parameter is flattened and cut into rows, the last one padded with zeros.
     """
+    for name, value in (*module.named_parameters(), *module.named_buffers()):
+        if torch.nn.parameter.is_lazy(value):
+            raise ValueError(
+                f"{name} of a lazy layer is uninitialized; call module on a batch of features first"
+            )
     shapes = ", ".join(str(list(parameter.shape)) for parameter in _list_trainable(module))
     name = f"{type(module).__name__}({shapes})"
     architecture = Architecture.from_initial_rows(name, _read_rows(module, row_width))
@@ -99,6 +104,12 @@ class TorchLearner(FeatureLearner):
                     "evidence_radius (math.inf votes on every probe), or use a Keyboard for text"
                 )
             evidence_radius = DEFAULT_EVIDENCE_RADIUS
+        for name, value in module.state_dict().items():
+            if not isinstance(value, torch.Tensor):
+                raise ValueError(
+                    f"state_dict entry {name} has type {type(value).__name__}; expected a tensor, "
+                    "also from get_extra_state, since a checkpoint stores only arrays"
+                )
         self.module = module
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
@@ -148,10 +159,29 @@ class TorchLearner(FeatureLearner):
                 parameter.copy_(values[:size].view(parameter.shape))
                 values = values[size + -size % row_width :]
 
+    def _check_private_data(self, task: Task) -> None:
+        super()._check_private_data(task)
+        dtype, probe_dtype = self._features.dtype, task.probe_pool.dtype
+        if (dtype.kind == "f") == (probe_dtype.kind == "f") or self._has_float_rows():
+            return
+        inputs = self._convert_features(np.zeros_like(task.probe_pool[:2]))
+        self.module.eval()
+        try:
+            with torch.no_grad():
+                self._compute_logits(inputs)
+        except ValueError as error:
+            raise ValueError(
+                f"the task's probes have dtype {probe_dtype}, and features {dtype}; {error}"
+            ) from error
+
+    def _has_float_rows(self) -> bool:
+        """The dtype of an empty array is no evidence: NumPy's default is float."""
+        return len(self._features) > 0 and self._features.dtype.kind == "f"
+
     def _convert_features(self, features: Array) -> torch.Tensor:
-        """Give floats the module's dtype. Integers, such as embedding indices, keep theirs."""
+        """Give floats the module's dtype, and integers too if the private rows are floats."""
         parameter = next(self.module.parameters())
-        dtype = parameter.dtype if features.dtype.kind == "f" else None
+        dtype = parameter.dtype if features.dtype.kind == "f" or self._has_float_rows() else None
         native_features = np.ascontiguousarray(features, features.dtype.newbyteorder("="))
         return torch.tensor(native_features, dtype=dtype, device=parameter.device)
 

@@ -1,0 +1,64 @@
+"""`TorchLearner` either runs a module, or names the cause in its constructor."""
+
+import math
+
+import numpy as np
+import pytest
+
+from tallynet.learning.task import Task
+
+torch = pytest.importorskip("torch")
+adapter = pytest.importorskip("tallynet.learning.torch_adapter")
+ROWS = np.eye(3, dtype=np.int64)
+
+
+def create_learner(module, dtype="f4", probe_dtype="f4", row_count=3):
+    task = Task(ROWS.astype(probe_dtype), class_names=range(3))
+    features, targets = ROWS[:row_count].astype(dtype), np.arange(row_count)
+    return adapter.TorchLearner(module, features, targets, task=task, evidence_radius=math.inf)
+
+
+def test_extra_state_must_be_a_tensor():
+    class ExtraState(torch.nn.Linear):
+        def get_extra_state(self):
+            return self.extra_state
+
+        def set_extra_state(self, state):
+            self.extra_state = state
+
+    (module := ExtraState(3, 3)).set_extra_state(torch.tensor(7))
+    state = (learner := create_learner(module)).get_state()
+    module.set_extra_state({"version": 1})
+    with pytest.raises(ValueError, match="_extra_state has type dict; expected a tensor"):
+        create_learner(module)
+    learner.set_state(state)
+    assert module.extra_state == 7
+
+
+def test_lazy_module_must_be_initialized():
+    module = torch.nn.LazyLinear(3)
+    for function in (create_learner, adapter.describe_module):
+        with pytest.raises(ValueError, match="weight of a lazy layer is uninitialized"):
+            function(module)
+    module(torch.zeros(1, 3))
+    assert create_learner(module).predict_vote(ROWS).min() >= 0
+
+
+@pytest.mark.parametrize("probe_dtype", ["i8", "u1", "?"])
+def test_integer_probes_are_converted_for_float_private_rows(probe_dtype):
+    learner = create_learner(torch.nn.Linear(3, 3), "f4", probe_dtype)
+    vote, expected = (learner.predict_vote(ROWS.astype(dtype)) for dtype in (probe_dtype, "f4"))
+    np.testing.assert_array_equal(vote, expected)
+
+
+def test_token_ids_stay_integers_without_private_rows():
+    learner = create_learner(module := torch.nn.EmbeddingBag(3, 3), "f8", "i8", row_count=0)
+    learner.distill_labels(ROWS, np.arange(3))
+    assert learner.predict_classes(ROWS).tolist() == module(torch.tensor(ROWS)).argmax(1).tolist()
+
+
+def test_probe_dtype_that_the_module_rejects_is_refused():
+    with pytest.raises(ValueError, match="probes have dtype float32, and features int64"):
+        create_learner(torch.nn.EmbeddingBag(3, 3), "i8", "f4")
+    with pytest.raises(ValueError, match="probes have dtype int64, and features float32"):
+        create_learner(torch.nn.Linear(3, 3), "f4", "i8", row_count=0)
