@@ -361,3 +361,12 @@ def test_recovery_fails_if_the_quorum_returns_without_the_removals(create_networ
     output = network.recover(0, "--after-round=1", "--lost=2", exit_code=1)
 
     assert "has not removed peer 2" in output
+
+
+def test_recovery_that_finds_a_quorum_reports_missing_key_orders(create_network, tmp_path):
+    """ops-104: an interrupted recovery can have restored the quorum without them."""
+    network, orders = create_network(3), tmp_path / "orders.json"
+    run_command("keys", "rotate", network.directory, "--output", orders)
+    assert "lacks key orders" in network.recover(0, "--after-round=1", exit_code=1)
+    run_command("keys", "submit", network.get_path(0), orders)
+    assert "needs no recovery" in network.recover(0, "--after-round=1")

@@ -44,8 +44,8 @@ def recover_network(
             if error.code == "has_quorum":
                 break
             raise OperatorError(f"the recovery has not finished: {error.message}") from error
+    _require_key_orders(client, key_orders)
     if has_advanced := height > status.undecided_height:
-        _require_key_orders(client, key_orders)
         _require_removals(client, set(indices))
     return has_advanced
 
@@ -93,10 +93,10 @@ def repeat_reverted_removals(directory: Path, client: Client, timeout_seconds: f
 
 
 def _require_key_orders(client: Client, key_orders: list[KeyOrder]) -> None:
-    """An adopted proposal, which lacks them, can restore the quorum."""
+    """An adopted proposal, which lacks them, can restore the quorum, also in an earlier call."""
     if key_orders and client.get_status().key_sequence < key_orders[-1].sequence:
         raise OperatorError(
-            "the network has a quorum again, but lacks key orders of the ledger; finish with "
+            "the network has a quorum, but lacks key orders of the ledger; finish with "
             "`tallynet keys list --output` and `keys submit`, then repeat this command"
         )
 
