@@ -163,3 +163,19 @@ async def test_progress_is_recorded_before_a_slow_reader_has_read_a_megabyte(mon
                 remaining_bytes = 2**19
                 while remaining_bytes:
                     remaining_bytes -= len(await loop.sock_recv(client, remaining_bytes))
+
+
+@run_async
+async def test_body_above_the_limit_leaves_room_for_a_smaller_one(monkeypatch):
+    """api-102"""
+    monkeypatch.setattr(connection, "MAX_TRANSFER_BYTES", BODY_BYTES - 1)
+
+    async def get_body(request):
+        return Response(bytes(int(request.path[1:])), "a/b")
+
+    async with run_server(get_body) as send_bytes:
+        readers, sizes = [], [BODY_BYTES, BODY_BYTES // 5]
+        for size in sizes:
+            readers.append((await send_bytes(format_head(b"GET /%d" % size)))[0])
+            await readers[-1].readuntil(b"\r\n\r\n")
+        assert [len(await reader.read()) for reader in readers] == sizes

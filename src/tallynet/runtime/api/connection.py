@@ -69,12 +69,13 @@ class ConnectionGroup:
         for other, other_body in reversed(list(self._bodies.items())):
             if id(other_body) in sizes or _is_upload(other_body) != _is_upload(body):
                 continue
-            if sizes and total_bytes + len(other_body) > MAX_TRANSFER_BYTES:
+            size = min(len(other_body), MAX_TRANSFER_BYTES * 3 // 4)  # labels fit beside any tally
+            if sizes and total_bytes + size > MAX_TRANSFER_BYTES:
                 self.release_body(other)
                 other.abort_transport()
             else:
-                sizes[id(other_body)] = len(other_body)
-                total_bytes += len(other_body)
+                sizes[id(other_body)] = size
+                total_bytes += size
 
     def release_body(self, connection: "Connection") -> None:
         self._bodies.pop(connection, None)
