@@ -18,16 +18,32 @@ The loser first waits twice as long as its own phase had taken, up to 45 s, and 
 - With three proposers and phases of 15 s, 12 runs take 59 to 160 s, and took 118 to 686 s.
 - With 60 peers at 128 kbit/s, of which 40% reach only a quarter of the others, the median round of 15 runs takes 148 s, and took 260 s.
 
+## Second fix
+
+With 12 proposers, some random backoff always ended during the winner's two phases. Most ballots were also refused at once, so their
+phase had taken no time, and the first fix added no delay. Now a proposer that two or more peers have preempted extends its running backoff
+when its own acceptor promises a competitor's ballot. Each competitor extends one backoff only once. Only the start of ballots changes,
+so the consensus rules and the messages are the same.
+
+| simulated case | before | after |
+| --- | --- | --- |
+| 3 proposers, phases of 15 s, 12 runs | 55 to 155 s | 52 to 98 s |
+| 12 proposers, 12 runs | none final in 480 s | 75 to 168 s |
+| 30 proposers, 3 runs | none final in 480 s | 182 to 350 s |
+
+An extension by twice the measured phase failed in all of 6 runs with 12 proposers, since that time was mostly zero. Nothing was run on real processes.
+
 ## Left
 
-The slowest of those 15 runs rose from 360 to 550 s, with 5 aborts. A proposer that can reach no quorum still preempts one that can. A poll
+30 proposers still need minutes. With the first fix, the slowest of its 15 runs rose from 360 to 550 s, with 5 aborts. A proposer that can reach no quorum still preempts one that can. A poll
 without a ballot would end that, but changes the relay's protocol, and was not tried. Seed 1000071 runs differently since other
 changes, so it is not shown that this fix ends its stall.
 
 ## Cost
 
-If the winner fails, the next ballot starts up to 45 s later.
+If the winner fails, the next ballot starts up to 45 s later. The second fix adds up to 45 s for each competitor whose ballot
+is promised during the backoff.
 
 ## Test
 
-`tests/simulation/test_duels.py`. Its case with 12 proposers is expected to fail.
+`tests/simulation/test_duels.py`. Its case with 30 proposers is expected to fail.

@@ -38,7 +38,12 @@ def test_one_of_several_proposers_finishes_both_phases(monkeypatch, seed):
     run_contested_round(monkeypatch, 3, seed)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-74: the backoff does not grow with the proposer count")
 def test_one_of_many_proposers_finishes_both_phases(monkeypatch):
     for seed in range(5):
         run_contested_round(monkeypatch, 12, seed)
+
+
+@pytest.mark.xfail(strict=True, reason="hang-74: a ballot delays no competitor before its promises")
+def test_one_of_thirty_proposers_finishes_both_phases(monkeypatch):
+    for seed in range(5):
+        run_contested_round(monkeypatch, 30, seed)

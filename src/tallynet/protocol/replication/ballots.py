@@ -22,10 +22,14 @@ class Ballots:
         self.start_time = -math.inf  # the earliest for the next ballot
         self._highest_counter = 0
         self._backoff = self._first_backoff = first_backoff_seconds
+        self._competitors: set[int] = set()  # the peers that have preempted this process
+        self._higher_ballot: Ballot | None = None  # from a preemption until the next own ballot
+        self._awaited_peers: set[int] = set()  # those that have extended the current backoff
 
     def create_ballot(self, promised: Ballot) -> Ballot:
         """Return a ballot above `promised`, and above each one that has preempted this process."""
         self._highest_counter = max(self._highest_counter, promised.counter) + 1
+        self._higher_ballot = None
         self.delay_poll()
         return Ballot(self._highest_counter, self._index, self._nonce)
 
@@ -44,6 +48,21 @@ class Ballots:
         self.delay_ballot()
         self.start_time += min_delay
         self._backoff = min(2 * self._backoff, MAX_BACKOFF_SECONDS)
+        self._competitors.add(higher_ballot.peer)
+        self._higher_ballot = higher_ballot
+        self._awaited_peers.clear()
+
+    def extend_backoff(self, promised: Ballot) -> None:
+        """Give `promised` time for phase 2: the random delays of many competitors leave no gap.
+
+        Each peer extends a backoff only once, so one whose ballots all fail blocks no other.
+        """
+        now = self._clock.now
+        if self._higher_ballot is None or len(self._competitors) < 2 or now >= self.start_time:
+            return
+        if promised >= self._higher_ballot and promised.peer not in self._awaited_peers:
+            self._awaited_peers.add(promised.peer)
+            self.start_time = max(self.start_time, now + self._backoff)
 
     def reset_backoff(self) -> None:
         self._backoff = self._first_backoff

@@ -155,6 +155,7 @@ class Proposer:
             return
         self.supervisor.check_timeouts()
         self._renew_ballot()
+        self._ballots.extend_backoff(self._acceptor.state.promised)
         leader = self._leader
         if leader is not None and not leader.entries:
             if self._is_poll_complete and self._changes.removal_time <= self._request_time:
