@@ -19,8 +19,17 @@ attempt.
 
 If the first vector is lost with both its voter's disk and its holders, only that same vector can be submitted again
 in the round. That is open as a stall: in seed 2031, with a quorum of 100% and 5 of 11 disks wiped, the round stays at 10 votes.
-Freeing the slot once the search has proven the vector lost was not tried.
 `test_quorum_can_include_a_voter_whose_admitted_vector_is_lost` is expected to fail.
+
+## Why the slot is not freed
+
+This is from reading the code; no change was run. A wiped voter learns of its admission only by submitting another vector, which is then refused.
+
+- That vector must stay refused, since a repeated vote gets the same answer for ever. The expected failure asks for it to be counted, so it contradicts the test
+  below, which has the same faults. The holders in both are only stopped, and can return with the acknowledged vector.
+- A third vector could be admitted once every old holder has answered that it lacks the first. That needs a stored list of refused vectors, and a new
+  message. It would give one voter two acknowledged vectors, against "the first admitted vector wins". And a client that repeats its vector, as the API
+  advises, would stay refused.
 
 ## Test
 

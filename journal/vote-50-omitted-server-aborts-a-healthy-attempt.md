@@ -39,15 +39,10 @@ carried vote. An omitted server's own vote again causes an abort after 30 s, as 
 
 ## Left
 
-A tunnel has one forwarder, and a searcher tries about 96 pairs of forwarder and holder within the timeout. So the votes of offline voters
-are still dropped if their holders are three hops away, or if only a few peers of a large fleet reach them. Such holders are cut off from nearly
-all of the connected quorum. Finding every path needs a flood of the fleet after each real loss of holders; that was not tried.
-
-The leader sees only its own transfers. With 8 searchers behind a single forwarder at 32 kbit/s, 1 of 3 simulated runs still dropped votes, and
-one took over 900 s; the cause was not traced. With 4 searchers, or from 64 kbit/s, none of 15 did either.
+Longer routes, rare forwarders and long queues lost votes until [vote-101](vote-101-running-holder-counts-as-unreachable.md).
 
 A searcher keeps its forwarder, so one phone sent 1.4 MB for 12 offline voters while five others sent none. Rotation was not tried.
 
 ## Tests
 
-`tests/simulation/test_tunnels.py`, in which the tests of what is left are expected to fail, and `tests/protocol/test_tunnel_security.py`.
+`tests/simulation/test_tunnels.py`, in which the test of what is left is expected to fail, and `tests/protocol/test_tunnel_security.py`.

@@ -44,13 +44,14 @@ TYPES_BY_ROLES = [
         " JoinRequest",
     ),
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
+    (REGISTERED, "RouteRequest RouteReply TunnelFrame"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest EvidenceReply"
-        " SettlementRequest SettlementReply TunnelFrame"
+        " SettlementRequest SettlementReply"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
     (CELL, "AdmitRequest Upload"),

@@ -57,3 +57,15 @@ def test_tunneled_request_is_authorized_by_the_role_of_its_source(role, expected
 
     replies = list_replies(simulation, peers["phone"], receiver, frame, TunnelFrame)
     assert len(replies) == expected_count
+
+
+def test_invalid_frame_from_an_earlier_forwarder_is_no_error_of_the_last_one():
+    simulation = start_two_cells()
+    receiver, peers = find_roles(simulation)
+    tunnels = simulation.nodes[receiver].process.peer._tunnels
+    frame = TunnelFrame(simulation.chain.epoch.height, peers["holder"], receiver, bytes(32))
+
+    with pytest.raises(RemoteProtocolError):
+        tunnels.receive_frame(peers["phone"], frame)
+    forwarded = replace(frame, return_route=(peers["phone"],))
+    assert tunnels.receive_frame(peers["other_holder"], forwarded) is None

@@ -123,7 +123,6 @@ def test_server_of_another_cell_forwards_the_votes_of_the_old_holders(is_for_mem
     assert voter in wait_for_participants(simulation, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-50: a tunnel has one forwarder")
 def test_vote_is_carried_over_from_holders_that_are_three_hops_away():
     simulation, voter, cut, cell = abort_without_old_holders(is_for_membership=False)
     forwarder = max(cut.destinations - cell.voters)
@@ -131,6 +130,38 @@ def test_vote_is_carried_over_from_holders_that_are_three_hops_away():
     cut_links(simulation, [forwarder], cell.holders)
 
     assert voter in wait_for_participants(simulation, 1)
+
+
+@pytest.mark.parametrize("forwarder_index", [30, 60])
+def test_vote_is_carried_over_from_holders_that_reach_one_peer_of_a_large_fleet(forwarder_index):
+    simulation, _, (voter,) = start_fleet(30, 1, outbound_only_count=90, holders_per_cell=3)
+    old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
+    others = set(range(voter)) - set(old_holders)
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter])
+    cut = cut_links(simulation, old_holders, others)
+    submit_votes(simulation, others)
+    wait_for_abort(simulation)
+    candidates = list(cut.destinations - simulation.chain.epoch.layout.get_cell(voter).voters)
+    cut.destinations -= PeerSet.from_indices([candidates[forwarder_index]])
+
+    assert voter in wait_for_participants(simulation, 1)
+
+
+def test_round_becomes_final_if_the_holder_behind_a_tunnel_stops():
+    simulation, phones = start_split_servers([4], range(4))
+    admit_offline_votes(simulation)
+    submit_votes(simulation, range(4))
+
+    def stop_holder(process, _destination, frame):
+        if process.index != 4 and any(type(m) is TunnelFrame and m.source == 4 for m in frame):
+            simulation.scheduler.call_later(0, simulation.stop_peers, [4])
+
+    simulation.hooks.on_send.append(stop_holder)
+    wait_for_abort(simulation)
+    submit_votes(simulation, phones)
+
+    assert simulation.wait_for_round(2, 480).counted.keys() == {*range(4), *phones}
 
 
 def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder():
@@ -150,7 +181,7 @@ def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder(
     [
         (32, 4, 6),
         (64, 4, 6),
-        pytest.param(32, 8, 11, marks=pytest.mark.xfail(strict=True, reason="vote-50")),
+        (32, 8, 11),
     ],
 )
 def test_votes_are_awaited_while_they_queue_at_a_slow_forwarder(uplink_kbps, holder, phone_count):

@@ -93,10 +93,6 @@ class Sender:
     def is_server_if_measured(self, message: links.Pong) -> bool:
         return message.request_id is None or self.is_server(message)
 
-    def is_server_or_forwarder(self, message: links.TunnelFrame) -> bool:
-        is_forwarded = message.destination == self._authorizer.index
-        return self.is_server(message) or (is_forwarded and self.is_registered(message))
-
     def is_proposer(self, _: Message) -> bool:
         return self.index in self._layout.iterate_proposers(self._epoch.height)
 
@@ -240,7 +236,9 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     cell_log.CellLogReply: Sender.is_cell_holder,
     dispersal.EvidenceRequest: Sender.is_holder_of_named_voter,
     dispersal.EvidenceReply: Sender.is_server,
-    links.TunnelFrame: Sender.is_server_or_forwarder,  # its content has its own rule
+    links.TunnelFrame: Sender.is_registered,  # any peer forwards; the content has its own rule
+    links.RouteRequest: Sender.is_registered,
+    links.RouteReply: Sender.is_registered,
     dispersal.Admission: Sender.is_cell_leader,
     dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,

@@ -53,7 +53,7 @@ from tallynet.protocol.messages.history import (
     LabelsReply,
     LabelsRequest,
 )
-from tallynet.protocol.messages.links import Ping, Pong, TunnelFrame
+from tallynet.protocol.messages.links import Ping, Pong, RouteReply, RouteRequest, TunnelFrame
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
@@ -188,6 +188,8 @@ class Peer:
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
             TunnelFrame: self._handle_tunnel_frame,
+            RouteRequest: self._tunnels.discovery.handle_request,
+            RouteReply: self._tunnels.discovery.handle_reply,
             Heartbeat: self._handle_heartbeat,
             HeartbeatReply: self._handle_heartbeat_reply,
             Decided: self._handle_decided,
@@ -294,6 +296,7 @@ class Peer:
             return
         self._apply_chosen_proposal()
         self._detector.check_timeouts()
+        self._tunnels.discovery.check_timeouts(self._heartbeats.list_neighbors)
         self._conflicts.check_timeouts()
         self._verifier.check_timeouts()
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting

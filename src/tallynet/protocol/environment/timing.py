@@ -197,6 +197,21 @@ class Timing:
         return 4 * self.takeover_delay_seconds
 
     @property
+    def tunnel_timeout_seconds(self) -> float:
+        """The longest that an answer may queue at a forwarder behind the votes of other tunnels."""
+        return 3 * self.carry_timeout_seconds
+
+    @property
+    def discovery_delay_seconds(self) -> float:
+        """How long pings through single forwarders are unanswered before a flood follows."""
+        return self.ping_interval_seconds / 2
+
+    @property
+    def max_discovery_interval_seconds(self) -> float:
+        """The longest time between two floods for a silent holder while its cell is open."""
+        return 10 * self.carry_timeout_seconds
+
+    @property
     def renewal_backoff_seconds(self) -> float:
         """The first delay of an abort for returned servers, if it may be a repetition."""
         return 2 * self.takeover_delay_seconds

@@ -150,7 +150,8 @@ class VoteMigration:
                 responders = PeerSet.from_indices(rebuild.responders)
                 silent_sources = rebuild.cell.rule.members - responders
                 is_slow = self._detector.delays.find_max_delay(silent_sources) > 0
-                if is_slow or self._clock.now < job.deadline:
+                deadline = job.deadline + self._tunnels.find_max_delay(silent_sources)
+                if is_slow or self._clock.now < deadline:
                     return False
             height_state.reconstruction.discard_rebuild(rebuild)  # a later request starts over
             if rebuild.vote is not None:

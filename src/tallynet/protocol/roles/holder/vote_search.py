@@ -58,7 +58,7 @@ class VoteSearch:
         if not self.find_silent_sources() and (self._find_admitted_id() or not has_fragments):
             return False
         deadline = self._start_time + self._timing.demand_lease_seconds
-        if self._clock.now >= deadline + self._tunnels.find_max_delay():
+        if self._clock.now >= deadline + self._tunnels.find_max_delay(self.find_silent_sources()):
             return False  # some holder answers pings, but no request
         is_waiting = bool(self._tunnels.probe_servers(self.find_silent_sources()))
         detector, timeout = self._detector, self._detector.hedge_timeout_seconds

@@ -84,6 +84,7 @@ class MigrationTracker:
         self._witnesses: defaultdict[int, set[int]] = defaultdict(set)
         self._silence_times: dict[int, float] = {}
         self._unreachable = epoch.layout.absent  # among the old holders
+        self._tunnel_delay = 0.0  # of the silent sources
         self._reachable_count = 0  # of the fleet: the lowest since the searches were last repeated
 
     def is_pending(self, admitted: Admissions) -> bool:
@@ -189,7 +190,7 @@ class MigrationTracker:
 
     def _compute_timeout(self) -> float:
         delay = self._detector.delays.find_max_delay(self._cell.holders)
-        delay = max(delay, self._tunnels.find_max_delay())
+        delay = max(delay, self._tunnel_delay)
         return self._timing.carry_timeout_seconds + CARRIERS_PER_TIMEOUT * delay
 
     def _is_uploading(self, voter: int) -> bool:
@@ -303,6 +304,8 @@ class MigrationTracker:
             )
         )
         unreachable -= self._tunnels.probe_servers(sources)
+        self._tunnels.discover_routes(sources)
+        self._tunnel_delay = self._tunnels.find_max_delay(sources)
         self._unreachable = (previous - sources) | unreachable
         returned = (previous & sources) - detector.suspected
         returned |= PeerSet.from_indices(filter(self._tunnels.watch_tunnel, previous & sources))
