@@ -201,6 +201,15 @@ def test_enrollment_key_knows_the_cohorts_of_earlier_phones(create_stopped_clust
     assert "other peers have 'es'" in sign_device("enroller", "b", exit_code=1)
 
 
+def test_enrollment_key_returns_no_void_certificate_of_another_key(create_stopped_cluster):
+    cluster = create_stopped_cluster(1)
+    sign_device(cluster.directory, "a")
+    sign_order("rotate", cluster)
+    sign_order("add", cluster, "enroller")
+    assert "operator's directory" in sign_device("enroller", "a", exit_code=1)
+    sign_device(cluster.directory, "a")
+
+
 def test_capacity_is_limited_only_by_the_unused_indices(create_stopped_cluster):
     cluster = create_stopped_cluster(1)
     sign_order("add", cluster, "a", "--capacity", 10**6)

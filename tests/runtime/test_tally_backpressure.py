@@ -2,7 +2,7 @@
 
 import json
 
-from tests.runtime.processes import run_round, start_peers
+from tests.runtime.processes import format_request, run_round, start_peers
 
 NO_CAPACITY = """
 import asyncio
@@ -22,7 +22,10 @@ def test_small_read_does_not_wait_for_capacity_and_a_large_one_times_out(prepare
 
     assert peers[0].get_resource("/v1/rounds/1/tally?timeout=60&start=0&stop=1").status == 200
 
-    reply = peers[0].get_resource("/v1/rounds/1/tally?timeout=1")
+    with peers[0].open_socket() as earlier_client:
+        earlier_client.sendall(format_request("GET", "/v1/rounds/1/tally?timeout=600"))
+        peers[0].get_resource("/v1/rounds/1/tally?timeout=1")  # the earlier one now has the lock
+        reply = peers[0].get_resource("/v1/rounds/1/tally?timeout=1")
     error = json.loads(reply.body)["error"]
     assert (reply.status, error["code"]) == (503, "unavailable")
     assert "other clients" in error["message"]

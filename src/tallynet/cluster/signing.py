@@ -63,7 +63,12 @@ def sign_requests(
                 raise OperatorError(
                     f"{path} has the key of peer {member.index} but differs from its certificate"
                 )
-            elif member.index in signer.indices and not signer.keyring.is_authorized(member):
+            elif member.index >= len(genesis.members) and not signer.keyring.is_authorized(member):
+                if member.index not in signer.indices:
+                    raise OperatorError(
+                        f"{path} has a certificate for index {member.index} from a key that is "
+                        "revoked or rotated; sign it again with the operator's directory"
+                    )
                 member = signer.sign_change(member)  # its key has been revoked or rotated since
             certificates.append(member)
     return Certificates(

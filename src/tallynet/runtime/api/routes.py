@@ -209,18 +209,15 @@ class Routes:
                 f"too few peers have answered with intact parts of round {round_number}'s tally"
             )
             raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
-        capacity_deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
-
-        async def wait_for_capacity(byte_count: int) -> None:
-            try:
-                async with asyncio.timeout(capacity_deadline - time.monotonic()):
-                    await request.wait_for_capacity(byte_count)
-            except TimeoutError:
-                message = "other clients of this peer are still reading large tallies"
-                raise ApiError(503, "unavailable", message) from None
-
         key = (round_number, start, stop)
-        body = await self._npz_encoder.encode_tally(key, wait_for_capacity, *tallies)
+        wait_seconds = max(deadline - time.monotonic(), MINIMUM_CAPACITY_WAIT_SECONDS)
+        try:
+            encoding = self._npz_encoder.encode_tally(key, request.wait_for_capacity, *tallies)
+            async with asyncio.timeout(wait_seconds):
+                body = await encoding
+        except TimeoutError:
+            message = "other clients of this peer are still reading large tallies"
+            raise ApiError(503, "unavailable", message) from None
         return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
