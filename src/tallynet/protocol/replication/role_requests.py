@@ -24,8 +24,12 @@ class RoleRequests:
         if self._clock.now >= self._last_time + 2 * self._timing.max_request_gap_seconds:
             self._duration = 0.0
         else:
-            gap = self._clock.now - self._last_time
-            self._duration += min(gap, self._timing.max_retry_delay_seconds)
+            gap = min(self._clock.now - self._last_time, self._timing.max_retry_delay_seconds)
+            if self.is_first_reachable:  # these requests say nothing about a predecessor
+                duration = min(self._duration, self._timing.takeover_delay_seconds)
+                self._duration = max(0.0, duration - gap)
+            else:
+                self._duration += gap
         self._last_time = self._clock.now
         if not self.is_first_reachable:
             self._detector.ping_predecessors(candidates)
@@ -37,7 +41,6 @@ class RoleRequests:
         """
         self.is_first_reachable = self._detector.select_peer(candidates) == self._index
         if self.is_first_reachable:
-            self._duration = 0.0  # these requests say nothing about a predecessor
             return True
         if (
             is_needed := self._is_current()
