@@ -13,7 +13,8 @@ a restored server defers a phone's decisions until the other servers have timed 
 ## Fix
 
 - An isolated phone tries all servers in turn, 8 with each heartbeat.
-- A peer does not start a recovery while it knows of a source of later decisions.
+- A recovery does not start while its peer, or any responder of its poll, knows of a source of later decisions. The first fix asked only that peer,
+  and its tester, a model, changed a final round while another survivor was fetching it.
 - A minute covers 48 servers, so the manual now says to wait until no phone is `isolated`.
 
 ## Cost

@@ -4,10 +4,12 @@ import pytest
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.messages.links import Ping
+from tallynet.protocol.messages.history import HistoryPage
+from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import FIXED_RATES, run_round, start_network
+from tests.simulation.test_carry_over import cut_links
 
 SERVERS, PHONE = range(32), 32
 
@@ -43,3 +45,30 @@ def test_recovery_waits_for_the_decisions_that_a_phone_has_announced():
 
     simulation.wait_until(lambda: process.peer.last_decided_round == 1, 60, "round 1")
     assert process.call_peer(process.peer.submit_recovery, plan) == ""
+
+
+def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
+    phone, lost_servers = 5, range(2, 5)
+    simulation = start_network([build_member(i, is_intermittent=i == phone) for i in range(6)])
+    simulation.stop_peers([0, 1])
+    run_round(simulation, [*lost_servers, phone])
+    simulation.stop_peers(lost_servers)
+    cut_links(simulation, [phone], [0])
+
+    def delay_pages(_process, _destination, frame):
+        for index, message in enumerate(frame):
+            if type(message) is HistoryPage:
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, delay_pages)
+    simulation.start_peers([0, 1])
+    simulation.scheduler.advance_time(60)
+    removals = tuple(simulation.sign_change(Removal(server)) for server in lost_servers)
+    plan = RecoveryPlan(PeerSet.from_indices(lost_servers), removals, ())
+    process = simulation.nodes[0].process
+    for _ in range(40):
+        obstacle = process.call_peer(process.peer.submit_recovery, plan)
+        process.request_flush()
+        simulation.scheduler.advance_time(1)
+
+    assert f"peer {phone} has later decisions" in obstacle

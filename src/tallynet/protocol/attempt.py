@@ -112,6 +112,7 @@ class Attempt:
         height_states: HeightStates,
         bases: UploadBases,
         get_measured_uplink: Callable[[], int],
+        get_history_source: Callable[[], int | None],
         heartbeats: Heartbeats,
         repair: Repair,
         forwarder: FreshnessForwarder,
@@ -130,6 +131,7 @@ class Attempt:
         self._heartbeats = heartbeats
         self._finality = finality
         self._needs_confirmations = history.needs_confirmations
+        self._get_history_source = get_history_source
         self._first_retained_round = history.first_retained_round
         height = history.height
         store, height_state = height_states.get_store(height), height_states.get_state(height)
@@ -383,6 +385,7 @@ class Attempt:
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
             is_carrying=self.cell_leader.is_leading and self.cell_leader.is_transferring_votes,
+            history_source=self._get_history_source(),
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

@@ -73,7 +73,7 @@ from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
-from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
+from tallynet.protocol.roles.proposer.recovery import RecoveryPlan, describe_history_source
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
@@ -328,9 +328,8 @@ class Peer:
                 f"another chain of decisions runs on {format_peers(servers)}. To follow it, stop "
                 "this peer and move its state directory away; to abandon it, stop those servers"
             )
-        for source in (self._catch_up.source, self._sources.deferred_source):
-            if source is not None:
-                return f"peer {source} has later decisions, which this peer is still fetching"
+        if (source := self._get_history_source()) is not None:
+            return describe_history_source(source)
         return self._attempt.submit_recovery(plan)
 
     def has_effects(self, deadline: float) -> bool:
@@ -475,6 +474,11 @@ class Peer:
             return compute_chunk_wait(self._detector.hedge_timeout_seconds, message.tail_count)
         return self._detector.hedge_timeout_seconds
 
+    def _get_history_source(self) -> int | None:
+        """Return the peer whose later decisions this one is fetching, or has yet to fetch."""
+        source = self._catch_up.source
+        return self._sources.deferred_source if source is None else source
+
     def _get_proposal_hash(self) -> bytes:
         return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()
 
@@ -555,6 +559,7 @@ class Peer:
             self._height_states,
             self._bases,
             self._meter.get_measured_uplink,
+            self._get_history_source,
             self._heartbeats,
             self._repair,
             self._forwarder,

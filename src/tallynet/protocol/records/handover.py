@@ -52,6 +52,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     # An outbound-only responder reaches a parent that has a role in the layout.
     has_present_parent: bool = False
     is_carrying: bool = False  # `CellLeader.is_transferring_votes` of any responder
+    history_source: Natural | None = None  # a responder is fetching later decisions from it
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -69,6 +70,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.lacking_logs | other.lacking_logs,
             self.has_present_parent or other.has_present_parent,
             self.is_carrying or other.is_carrying,
+            other.history_source if self.history_source is None else self.history_source,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:

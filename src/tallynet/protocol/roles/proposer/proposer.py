@@ -252,7 +252,7 @@ class Proposer:
         leader.handle_reply(message.reply)
         if isinstance(leader.rule, RecoveryRule) and not (was_prepared or leader.higher_ballot):
             if message.is_complete:
-                self._propose_recovery(leader, message.unreachable)
+                self._propose_recovery(leader, message.unreachable, message.evidence.history_source)
             return
         leader.check_quorums(message.unreachable)
         if leader.is_prepared:
@@ -295,8 +295,8 @@ class Proposer:
         informed = message.reply.responders.members & remaining
         return message.poll_number == CHOSEN_POLL_NUMBER and len(informed) >= quorum
 
-    def _propose_recovery(self, leader: Leader, unreachable: PeerSet) -> None:
-        if self._recovery.is_active and self._recovery.check_poll(leader, unreachable):
+    def _propose_recovery(self, leader: Leader, unreachable: PeerSet, source: int | None) -> None:
+        if self._recovery.is_active and self._recovery.check_poll(leader, unreachable, source):
             leader.check_quorums(unreachable)
         if not leader.is_prepared:
             self._abandon_ballot()

@@ -62,7 +62,7 @@ class Recovery:
         self._expiry = self._clock.now + ORDER_LEASE_SECONDS
         return is_new
 
-    def check_poll(self, leader: Leader, unreachable: PeerSet) -> bool:
+    def check_poll(self, leader: Leader, unreachable: PeerSet, history_source: int | None) -> bool:
         """Return whether the order applies after the complete poll of `leader`."""
         assert self._plan is not None
         replied, rule = leader.promised.members, self.rule
@@ -72,6 +72,8 @@ class Recovery:
             self.obstacle = f"these peers are named as lost, but answer: {_list_peers(running)}"
         elif silent := rule.servers - replied:
             self.obstacle = f"these servers do not answer: {_list_peers(silent)}"
+        elif history_source is not None:
+            self.obstacle = describe_history_source(history_source)
         elif len(replied) < rule.minimum_count:
             self.obstacle = (
                 f"{format_count(len(replied), 'peer')} of {len(rule.members):,} answer; expected "
@@ -95,6 +97,10 @@ class Recovery:
             incarnations=incarnations,
             is_recovery=True,
         )
+
+
+def describe_history_source(peer: int) -> str:
+    return f"peer {peer} has later decisions, which the survivors are still fetching"
 
 
 def _list_peers(peers: PeerSet) -> str:
