@@ -86,6 +86,12 @@ def test_seed_violates_nothing(seed):
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
 
 
+@pytest.mark.xfail(strict=True, reason="hang-134: the causes are unknown")
+@pytest.mark.parametrize("seed", [1503253, 1503321, 1503344])
+def test_open_seed_violates_nothing(seed):
+    assert run_seed(seed).failure is None
+
+
 @pytest.mark.parametrize(
     "seed", [seed for seed in CHECKED_SEEDS if generate_scenario(seed).is_handover]
 )
