@@ -105,4 +105,5 @@ probes), seed 11, 5 rounds, one run each on a loaded machine. Per peer and round
 
 That, and a gain of 0.4 points at 50,000 probes, is why the bridge is off by default.
 
-The figures of measurements-0.1.0.md omit seed 13: three of its eleven runs ended without output.
+The figures of measurements-0.1.0.md omit seed 13: three of its eleven runs ended without output. The cause was not traced, and their
+script no longer exists, so there is no test.

@@ -36,6 +36,6 @@ registered below 512 kbit/s now sends large fragments singly, and paces every by
 **Cost.** A peer that fails silently during or after a slow transfer is suspected up to 30 s later. The transport wakes twice a second
 while a large frame is in transit. With a queue of 0.2 s, about one connection a round still times out.
 
-**Test.** `tests/simulation/test_thin_links.py`, `tests/runtime/test_transfer_monitor.py`. Two cases are expected to fail: a simulated uplink
+**Test.** `tests/simulation/test_thin_links.py`, `tests/runtime/test_transfer_monitor.py`. Two cases still failed, and one is expected to fail after [the next fix](hang-6-queue-for-other-peers.md): a simulated uplink
 has one unbounded queue, so a delegate's pong waits 40 s behind data for *other* peers. The first network passes on real processes (last row).
 In the second, fast voters measure no delay, suspect their thin delegates, and upload again; the round still finishes.

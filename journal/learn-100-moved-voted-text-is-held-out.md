@@ -24,7 +24,8 @@ longer checksums would confirm a guess of a deleted message.
 
 After many deletions, new messages can be mistaken for moved ones. With a window of 1,000 synthetic messages that slides over 6,000 (10 seeds, 210 votes), 8% fewer tokens were
 held out, and none at 1 vote. With a third of the messages repeated phrases: 13% fewer, and none at 9 votes. Before, every vote had held-out text.
-A first draft of the test of this cost required held-out text at every vote, and failed; it now checks the median.
+A first draft of the test of this cost required held-out text at every vote, and failed; it now checks the median. That draft is the expected
+failure of [learn-110](learn-110-new-messages-count-as-voted.md).
 
 ## Still open
 
@@ -34,4 +35,5 @@ A copy of a voted message whose original remains counts as typed again.
 
 ## Test
 
-`tests/learning/keyboard/test_model_selection.py`: `test_voted_messages_with_other_neighbors_are_not_held_out` and the three tests after it, the last of which is expected to fail.
+`tests/learning/keyboard/test_model_selection.py`: `test_voted_messages_with_other_neighbors_are_not_held_out` and the two tests after it.
+`test_single_moved_message_is_recognized_after_many_deletions` is expected to fail.

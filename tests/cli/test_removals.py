@@ -267,7 +267,7 @@ def test_wiped_phone_finds_the_server_that_has_replaced_the_first(
         True,
         pytest.param(
             False,
-            marks=pytest.mark.xfail(strict=True, reason="an offline signer lacks later servers"),
+            marks=pytest.mark.xfail(strict=True, reason="ret-34: the signer lacks later servers"),
         ),
     ],
 )

@@ -1,5 +1,7 @@
 """Each message type is handled only from a peer with the right role."""
 
+import itertools
+
 import pytest
 from msgspec.structs import fields, replace
 
@@ -8,7 +10,7 @@ from tallynet.protocol.authorization import RULES
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.frames import MESSAGE_TYPES
-from tallynet.protocol.messages.links import Ping, PingPayload, Pong
+from tallynet.protocol.messages.links import Ping, PingPayload, Pong, TunnelFrame
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
@@ -147,6 +149,21 @@ def test_message_from_a_wrong_role_is_refused(idle_network, message_type, values
         peer.handle_message(senders[role], peer.tag_message(message), peer._clock.now)
         assert peer.marks[Mark.MESSAGE_REFUSED] == refusal_count + 1
         assert not peer.collect_effects().messages
+
+
+def test_only_a_tunnel_frame_between_two_servers_is_forwarded():
+    simulation = start_two_cells()
+    receiver, peers = find_roles(simulation)
+
+    def is_forwarded(source, destination):
+        frame = TunnelFrame(simulation.chain.epoch.height, source, destination, bytes(32))
+        peer = simulation.nodes[receiver].process.peer
+        peer.handle_message(source, peer.tag_message(frame), peer._clock.now)
+        return bool(peer.collect_effects().messages)
+
+    pairs = itertools.permutations(sorted(ENROLLED), 2)
+    forwarded = {pair for pair in pairs if is_forwarded(*map(peers.get, pair))}
+    assert forwarded == set(itertools.permutations(SERVERS))
 
 
 @pytest.mark.parametrize("state", ["open", "aborted", "final"])

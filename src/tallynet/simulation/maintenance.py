@@ -4,7 +4,7 @@ Together, the steps exceed every bound on lost disks. But each waits for the sta
 next, so no vote and no retained tally may be lost.
 """
 
-from tallynet.simulation.margins import check_margins, list_retained_rounds, wait_for_shares
+from tallynet.simulation.margins import check_margins, needs_offline_server, wait_for_shares
 from tallynet.simulation.node import Node
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.simulation import Simulation
@@ -102,32 +102,19 @@ class Maintenance:
         return devices
 
     def _wait_for_repair(self, node: Node) -> None:
-        """The status cannot count the disk of an offline voter, which this scenario keeps."""
-        servers = self._simulation.chain.epoch.layout.placement.servers
-        has_offline_server = not set(servers).issubset(self._list_running_peers())
-        may_need_offline_disk = has_offline_server and not self._has_one_unchanged_cell()
+        """The status may name only a round that needs the offline voter's disk, which is kept."""
 
         def is_repaired() -> bool:
             assert node.process is not None
-            if may_need_offline_disk:
-                return node.process.peer.requests.find_unrepaired_round() is None
-            return node.process.peer.requests.get_status().first_missing_round is None
+            requests = node.process.peer.requests
+            round_number = requests.get_status().first_missing_round
+            return round_number is None or (
+                requests.find_unrepaired_round() is None
+                and needs_offline_server(self._simulation, round_number)
+            )
 
         description = f"the repair of peer {node.index}"
         self._simulation.wait_until(is_repaired, _STEP_TIMEOUT_SECONDS, description)
-
-    def _has_one_unchanged_cell(self) -> bool:
-        """Return whether each retained or open round has one cell, and only today's servers.
-
-        Each of them then has its margin without the offline voter's disk.
-        """
-        simulation, chain = self._simulation, self._simulation.chain
-        rounds = [simulation.promises.rounds[number] for number in list_retained_rounds(simulation)]
-        epochs = [chain.epoch, *(chain.get_epoch(item.decision.height) for item in rounds)]
-        servers = chain.epoch.layout.placement.servers
-        return all(
-            len(item.layout.cells) == 1 and item.registry.indices == servers for item in epochs
-        )
 
     def _list_running_peers(self) -> list[int]:
         nodes = self._simulation.nodes

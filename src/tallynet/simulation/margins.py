@@ -60,15 +60,43 @@ def check_round_margin(simulation: Simulation, round_number: int) -> None:
             raise ViolationError("margin", detail)
 
 
+def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
+    """Return whether a retained or the open round lacks its margin without a stopped server."""
+    chain = simulation.chain
+    if round_number in list_retained_rounds(simulation):
+        epoch = chain.get_epoch(simulation.promises.rounds[round_number].decision.height)
+    elif round_number == chain.epoch.round_number:
+        epoch = chain.epoch
+    else:
+        return False
+    running = {process.index for process in simulation.list_processes()}
+    server_count = len(running.intersection(chain.epoch.layout.repairers))
+    loss_count = min(_count_fleet_losses(simulation), max(1, server_count * 3 // 4))
+    for cell in epoch.layout.cells:
+        peers = chain.list_fragment_peers(epoch, cell)
+        loads = sorted(Counter(peer for peer in peers if peer in running).values(), reverse=True)
+        # A vote can be admitted without a twelfth of its fragments.
+        surviving_count = sum(loads[loss_count + len(cell.holders) // 12 :])
+        if not running.issuperset(peers) and surviving_count < cell.slice_count:
+            return True
+    return False
+
+
 def _count_losses(simulation: Simulation, old_cell_count: int) -> int:
     """Return how many disks of the peers' choice a round must survive.
 
     Several cells survive one disk each, and larger losses only with some probability.
     """
     layout = simulation.chain.epoch.layout
-    server_count = len(layout.repairers)
     if len(layout.cells) > 1 or (old_cell_count > 1 and layout.absent):
-        return min(1, server_count - 1)
+        return min(1, len(layout.repairers) - 1)
+    return _count_fleet_losses(simulation)
+
+
+def _count_fleet_losses(simulation: Simulation) -> int:
+    """Return how many servers of all cells the tolerated loss can take."""
+    layout = simulation.chain.epoch.layout
+    server_count = len(layout.repairers)
     loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
     # Scarce servers survive less, and a new round has no more margin than its parity.
     loss_count = min(loss_count, server_count * 3 // 4, server_count - layout.slice_count)

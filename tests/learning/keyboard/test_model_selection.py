@@ -162,7 +162,8 @@ def test_voted_part_of_a_moved_message_is_not_held_out(tmp_path, task):
     assert restarted.compare_models().model.word_count == 0
 
 
-def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tmp_path, task):
+def list_held_out_word_counts(tmp_path, task):
+    """Return one count for each vote on a sliding window of messages with repeated phrases."""
     lines = generate_independent_words(1, 6000).splitlines(True)
     lines[::3] = [word + "\n" for word in generate_independent_words(2, 200).split()]
     keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", ""))
@@ -173,7 +174,19 @@ def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tm
         (keyboard := Keyboard(task, path)).set_state(state)
         keyboard.create_vote(None)
         word_counts.append(keyboard.compare_models().model.word_count)
+    return word_counts
+
+
+def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tmp_path, task):
+    word_counts = list_held_out_word_counts(tmp_path, task)
     assert np.median(word_counts) > 650  # a tenth of the text has 700 words
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learn-110: new messages count as moved ones"
+)
+def test_sliding_window_has_held_out_text_at_every_vote(tmp_path, task):
+    assert min(list_held_out_word_counts(tmp_path, task)) > 0
 
 
 @pytest.mark.xfail(strict=True, reason="learn-100: one 16-bit match among many deleted messages")
