@@ -24,16 +24,15 @@ longer checksums would confirm a guess of a deleted message.
 
 After many deletions, new messages can be mistaken for moved ones. With a window of 1,000 synthetic messages that slides over 6,000 (10 seeds, 210 votes), 8% fewer tokens were
 held out, and none at 1 vote. With a third of the messages repeated phrases: 13% fewer, and none at 9 votes. Before, every vote had held-out text.
-A first draft of the test of this cost required held-out text at every vote, and failed; it now checks the median. That draft is the expected
-failure of [learn-110](learn-110-new-messages-count-as-voted.md).
+A first draft of the test of this cost required held-out text at every vote, and failed; it now checks the median. That draft was right, and is
+the test of [learn-110](learn-110-new-messages-count-as-voted.md).
 
 ## Still open
 
-One message that is moved alone among unvoted ones is not recognized if over about 330 voted messages were deleted, or all others, or fewer in a text with many repetitions:
-its 16 bits are then too weak as evidence. A lower `MIN_LIKELIHOOD_RATIO` raises that bound, and the cost with it.
-A copy of a voted message whose original remains counts as typed again.
+A copy of a voted message whose original remains counts as typed again. So does a message that is moved alone, if an earlier one has the same checksum.
+Until learn-110, such a message was also missed after about 330 deletions.
 
 ## Test
 
 `tests/learning/keyboard/test_model_selection.py`: `test_voted_messages_with_other_neighbors_are_not_held_out` and the two tests after it.
-`test_single_moved_message_is_recognized_after_many_deletions` is expected to fail.
+`test_single_moved_message_is_recognized_after_many_deletions` is expected to fail with a collision.

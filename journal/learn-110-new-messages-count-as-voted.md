@@ -1,10 +1,15 @@
-# learn-110: after deletions, new messages can count as voted, so that no model is compared
+# learn-110: after deletions, new messages counted as voted, so that no model was compared
 
 - **Found by:** the second reader of the changed tests, a model. It was not shown on real processes.
-- **Symptom:** A window of 1,000 messages with repeated phrases slides by 250, and no message moves. At 2 of 21 votes, nothing is held out.
-  `learn_rounds` then takes the new model even if it is worse, until its next comparison.
-- **Cause:** The fix of [learn-100](learn-100-moved-voted-text-is-held-out.md) allows about one false match in 100 messages. One near the end
-  marks all text before it as voted.
-- **Fix:** None was tried. A higher `MIN_LIKELIHOOD_RATIO` alone would hold out more moved messages. Dropping single matches from the held-out
-  text might solve both, but collisions would drop up to 63% of it.
-- **Test:** `test_sliding_window_has_held_out_text_at_every_vote` in `tests/learning/keyboard/test_model_selection.py`, which is expected to fail.
+- **Symptom:** A window of 1,000 messages with repeated phrases slid by 250, and no message moved. At 2 of 21 votes, nothing was held out.
+  `learn_rounds` then takes the new model even if it is worse.
+- **Cause:** The fix of [learn-100](learn-100-moved-voted-text-is-held-out.md) allowed about one false match in 100 messages. One near the end
+  marked all text before it as voted.
+- **Fix:** That needs a likelihood ratio of 10,000 in place of 100. A weaker match removes only its own message from the held-out text, unless the training
+  text has that checksum too. This also recognizes a single moved message after many deletions.
+- **Result:** In 420 votes on such windows, half of them with repeated phrases, 9 had no held-out text before, and none has now. On average 96% of the
+  newest tenth is held out, and 90% was before.
+- **Cost:** Collisions remove about 1.5% of the held-out messages for each 1,000 deleted ones, and 63% at the limit of 65,536 (calculated).
+  A deleted phrase that is typed again is not held out either.
+- **Tests:** `test_sliding_window_has_held_out_text_at_every_vote` in `tests/learning/keyboard/test_model_selection.py`, and the two after it.
+  The former expected failure of learn-100 required an empty held-out text. It now requires exactly the moved message's 10 words fewer.

@@ -1,6 +1,7 @@
 """Selection, evaluation, prediction, rollback and export agree on one model and one baseline."""
 
 import functools
+import zlib
 from unittest import mock
 
 import numpy as np
@@ -182,21 +183,45 @@ def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tm
     assert np.median(word_counts) > 650  # a tenth of the text has 700 words
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learn-110: new messages count as moved ones"
-)
 def test_sliding_window_has_held_out_text_at_every_vote(tmp_path, task):
     assert min(list_held_out_word_counts(tmp_path, task)) > 0
 
 
-@pytest.mark.xfail(strict=True, reason="learn-100: one 16-bit match among many deleted messages")
-def test_single_moved_message_is_recognized_after_many_deletions(tmp_path, task):
-    lines = generate_independent_words(1, 1000).splitlines(True)
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+def count_held_out_words_after_edit(tmp_path, task, voted_lines, edited_lines):
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(voted_lines)))
     keyboard.create_vote(None)
-    path.write_text("".join(lines[500:] + lines[:1]))
+    path.write_text("".join(edited_lines))
     (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    assert restarted.compare_models().model.word_count == 0
+    learn_empty_round(restarted, 1)
+    return restarted.compare_models().model.word_count
+
+
+COLLISION_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learn-100: equal checksums look like a repetition"
+)
+
+
+@pytest.mark.parametrize("has_collision", [False, pytest.param(True, marks=COLLISION_MARK)])
+def test_single_moved_message_is_recognized_after_many_deletions(tmp_path, task, has_collision):
+    lines = generate_independent_words(1, 1000).splitlines(True)
+    if has_collision:
+        checksum = zlib.crc32(f"<start> {lines[0].strip()}".encode()) & 0xFFFF
+        numbers = (n for n in range(10**6) if zlib.crc32(b"<start> w%d" % n) & 0xFFFF == checksum)
+        lines[500] = f"w{next(numbers)}\n"
+    unvoted_line = generate_independent_words(2, 1)
+    moved_count, unvoted_count = (
+        count_held_out_words_after_edit(tmp_path, task, lines, [*lines[500:], last_line])
+        for last_line in (lines[0], unvoted_line)
+    )
+    assert moved_count == unvoted_count - 10
+
+
+@pytest.mark.parametrize("new_text", ["", "w1\n"])
+def test_moved_message_may_fill_the_held_out_text(tmp_path, task, new_text):
+    lines = generate_independent_words(1, 1000).splitlines(True)
+    lines[:20] = ["".join(lines[:20]).replace("\n", " ") + "\n"]
+    edited = [generate_independent_words(2, 100), lines[0], new_text]
+    assert count_held_out_words_after_edit(tmp_path, task, lines, edited) == len(new_text.split())
 
 
 def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):

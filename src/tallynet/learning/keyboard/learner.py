@@ -81,13 +81,16 @@ class PrivateText:
 
     def exclude_voted_text(self, voted: VotedText) -> "PrivateText":
         """Return a text that holds out no voted message, as it would after a deletion."""
-        voted_count = voted.count_tokens(self.whole)
-        if voted_count <= len(self.training.tokens):
+        voted_count = max(voted.count_tokens(self.whole), len(self.training.tokens))
+        training, held_out = split_held_out(self.whole.tokens, voted_count)
+        if len(held_out) and len(voted.checksums):
+            is_moved = voted.mask_moved_tokens(self.whole, len(training))
+            held_out = held_out[np.append(not is_moved.all(), ~is_moved)]  # it has an added start
+        if len(training) == len(self.training.tokens) and np.array_equal(held_out, self.held_out):
             return self
         text = copy.copy(self)
         vars(text).pop("voter", None)
-        training, text.held_out = split_held_out(self.whole.tokens, voted_count)
-        text.training = Text(self.whole.words, training)
+        text.training, text.held_out = Text(self.whole.words, training), held_out
         return text
 
     @functools.cached_property

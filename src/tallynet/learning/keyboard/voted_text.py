@@ -14,7 +14,7 @@ from tallynet.learning.text import START_CLASS
 
 MAX_DELETED_MESSAGE_COUNT = 2**16
 # Its inverse is about the highest rate at which new messages are mistaken for moved ones.
-MIN_LIKELIHOOD_RATIO = 100
+MIN_LIKELIHOOD_RATIO = 10_000
 
 
 def compute_message_checksums(text: Text) -> Array:
@@ -62,6 +62,14 @@ class VotedText(NamedTuple):
         if voted_start + size == len(voted):  # the remainder may follow, with an edit
             end = max(end, starts[aligned_count] + int(self.remainder_count))
         return min(end, len(text.tokens))
+
+    def mask_moved_tokens(self, text: Text, start: int) -> Array:
+        """Mark each token from `start` on whose message may be voted, and has no earlier copy."""
+        starts = _list_message_starts(text)
+        checksums = compute_message_checksums(text)
+        earlier = checksums[: starts.searchsorted(start, side="right") - 1]
+        is_moved = np.isin(checksums, np.setdiff1d(self.checksums, earlier))
+        return np.repeat(is_moved, np.diff(starts))[start:]
 
     def _find_remainder_end(self, text: Text, starts: list[int]) -> int:
         """Return the end of the remainder's first match at one of `starts`, or 0."""
