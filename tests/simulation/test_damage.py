@@ -1,6 +1,9 @@
 """Peers fetch the rows that damage has destroyed, and vouch for no state that they have lost."""
 
+import pytest
+
 from tallynet.protocol.interface import Key, Table
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import get_status, run_round, start_network, start_peers
 
 
@@ -26,6 +29,18 @@ def test_network_continues_although_no_peer_can_decode_the_last_labels():
     assert run_round(simulation, range(5)).decision.attempt == 1
     simulation.scheduler.advance_time(10)
     assert {get_status(simulation, peer).first_missing_round for peer in range(5)} == {None}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="ret-110: votes are coded against the last labels"
+)
+@pytest.mark.parametrize("lost_round", [2, 3])
+def test_network_continues_after_every_copy_of_recent_labels_is_lost(lost_round):
+    simulation = start_with_rounds(3, 3)
+    for peer in range(3):
+        destroy_rows(simulation, peer, Key(Table.LABELS, lost_round))
+    start_peers(simulation, range(3))
+    assert len(run_round(simulation, range(3)).counted) == 3
 
 
 def test_old_decisions_lost_on_a_majority_do_not_stop_the_network():
