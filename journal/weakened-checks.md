@@ -110,3 +110,20 @@ It accepted the others:
 - **`test_brief_absence_moves_no_fragment_of_an_earlier_round`** keeps its faults and limit, and fails if repair starts without its delay.
 - **e1d24e1** excuses a refusal only for a stored admission that passes the checks of durability and uniqueness.
 - **As strict or stricter:** the database version in `test_storage.py`, the former expected failure of ret-72, and the launcher's test.
+
+## Verdicts after 63a5793
+
+A model that wrote none of the changes read those up to 6c0616e. No benchmark changed. It corrected three:
+
+| check | verdict | correction |
+| --- | --- | --- |
+| `Maintenance._wait_for_repair` | Still looser: whole fleets were exempt. Of 52 seeds, the mutant failed 7. With the old check it fails 23, but the product itself fails 8 of those. | The status may name only a round whose running servers lack the margin. The mutant fails the other 15 and one more; the product passes 244 seeds. |
+| The cost test of learn-100 | Its first draft was right. The median hid 2 of 21 votes with no held-out text. | The draft is restored, and [learn-110](learn-110-new-messages-count-as-voted.md) fixed. |
+| The role of a `TunnelFrame`'s sender | A phone must be allowed, as an inner hop. But then no test showed that it cannot open a tunnel. | `test_only_a_tunnel_frame_between_two_servers_is_forwarded`, which fails without that rule. |
+
+It accepted the others:
+
+- **`test_only_equal_tally_requests_share_a_body`** needs a large tally, since a body of up to 256 KiB is not shared (api-100). Its assertion is the same.
+- **Stricter:** the former expected failures in `test_duels.py` and `test_tunnels.py`, with unchanged limits, and the second wipe in `test_silent_servers.py`.
+- **The new expected failures** hide no earlier test. Each of the 21 in the project fails for the reason that its entry states.
+  That of [vote-35](vote-35-refused-vector-takes-the-slot.md) shows the stall, but no correct fix could pass it, as its entry says.

@@ -224,6 +224,20 @@ def test_moved_message_may_fill_the_held_out_text(tmp_path, task, new_text):
     assert count_held_out_words_after_edit(tmp_path, task, lines, edited) == len(new_text.split())
 
 
+@pytest.mark.parametrize(("line_count", "expected_round"), [(80, 1), (300, 0)])
+def test_only_a_short_text_takes_a_model_without_a_comparison(
+    tmp_path, task, line_count, expected_round
+):
+    lines = generate_independent_words(1, line_count).splitlines(True)
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    path.write_text("".join(lines[::-1]))
+    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+    learn_empty_round(restarted, 1)
+    assert restarted.compare_models().model.word_count == 0
+    assert restarted.label_round == expected_round
+
+
 def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):
     events = []
 

@@ -21,6 +21,7 @@ from tallynet.learning.keyboard.predictor import (
 )
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import (
+    MINIMUM_HELD_OUT_TEXT_COUNT,
     Text,
     encode_lines,
     remove_empty_messages,
@@ -150,6 +151,9 @@ class Keyboard:
         options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
         (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
+        is_long = len(self._text.whole.tokens) >= MINIMUM_HELD_OUT_TEXT_COUNT
+        if is_long and not len(self._text.held_out):  # an edit has left voted text at its end
+            best = current
         earlier_models = self._models[1:] if best is current else [stored]
         self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
