@@ -1,5 +1,7 @@
 """Outbound-only voters reach a leader that cannot get their votes counted."""
 
+import pytest
+
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
@@ -66,3 +68,21 @@ def test_voter_leaves_a_blocked_leader_that_reports_a_reachable_quorum():
     submit_votes(simulation, [third, *others, *range(6, 11)])
 
     assert phone in simulation.wait_for_round(1, 300).counted
+
+
+@pytest.mark.parametrize("merge_radix", [2, 32], ids=["forwarder", "proposer"])
+def test_cell_is_aborted_if_only_its_outbound_only_voter_reaches_its_servers(merge_radix):
+    simulation = start_mixed_fleet(
+        11, 12, holders_per_cell=3, merge_radix=merge_radix, straggler_timeout_seconds=3.0
+    )
+    phone = 11
+    cell = simulation.chain.epoch.layout.get_cell(phone)
+    others = set(simulation.nodes) - set(cell.voters)
+    for server in others:  # as in earlier rounds, this opens a connection
+        process = simulation.nodes[phone].process
+        process.peer._detector.send_ping(server)
+        process.request_flush()
+    cut_links(simulation, set(cell.voters) - {phone}, others)
+    submit_votes(simulation, [phone, *others])
+
+    assert phone in simulation.wait_for_round(1, 150).counted

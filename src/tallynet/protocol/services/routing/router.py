@@ -17,6 +17,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import CellReport, CloseRequest, RouteRefused
 from tallynet.protocol.placement.placement import mix_integers
+from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.routing.cell_reports import pack_report, unpack_report
 
@@ -29,6 +30,7 @@ class Router:
         self._detector = detector
         self._height = epoch.height
         self._layout = epoch.layout
+        self._is_server = epoch.is_server
         self._radix = environment.identity.settings.merge_radix
         self.all_cells = PeerSet.from_range(0, len(epoch.layout.cells))
         self.top_level = 1
@@ -86,12 +88,30 @@ class Router:
         if message.level == 0:
             raise RemoteProtocolError("the level of a report is 0; expected at least 1")
         report, key = unpack_report(self._layout, message), (message.level - 1, sender)
+        if not (self._is_server(sender) or report.blocked_cells or report.closed_set_checksums):
+            report = self._add_unreachable_servers(report)
         if not report.is_answer:
             cells = report.cells | self._reporters.get(key, (NO_PEERS,))[0]
             self._reporters[key] = (cells, self._clock.now + self._timing.max_request_gap_seconds)
         if report.level == self.top_level:
             self._top_reports[sender] = (report, self._clock.now)
         return report
+
+    def _add_unreachable_servers(self, report: CellReport) -> CellReport:
+        """Take the cell of an outbound-only reporter as blocked if all its servers are suspected.
+
+        The reporter may reach them, but it can neither commit nor pass a `CloseRequest` on.
+        """
+        voters = Subset.from_cells(self._layout, report.cells).build_set()
+        servers = PeerSet.from_indices(filter(self._is_server, voters))
+        if servers - self._detector.suspected:
+            return report
+        return replace(
+            report,
+            unreachable=report.unreachable | servers,
+            returned=report.returned - servers,
+            blocked_cells=report.cells,
+        )
 
     def list_top_reports(self) -> list[CellReport]:
         """Return the last report of each peer that still reports to this one as the proposer."""
