@@ -2,9 +2,10 @@
 
 import pytest
 
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.roles.proposer.supervisor import Phase
 from tallynet.protocol.services.routing.relay import Relay
-from tests.simulation.support import FIXED_RATES, start_network, submit_votes
+from tests.simulation.support import FIXED_RATES, run_round, start_network, submit_votes
 
 PHASE_SECONDS = 15  # as when each level of the relay tree waits for a silent peer
 
@@ -47,3 +48,18 @@ def test_one_of_many_proposers_finishes_both_phases(monkeypatch):
 def test_one_of_thirty_proposers_finishes_both_phases(monkeypatch):
     for seed in range(5):
         run_contested_round(monkeypatch, 30, seed)
+
+
+def test_result_is_not_proposed_in_a_superseded_ballot():
+    simulation = start_network(7, FIXED_RATES)
+    epoch = simulation.chain.epoch
+    _, competitor_index, *_ = epoch.layout.iterate_proposers(epoch.height)
+    competitor = simulation.nodes[competitor_index].process
+    competitor.peer._attempt._proposer._start_poll()
+    competitor.request_flush()
+    simulation.scheduler.advance_time(1)
+    preemption_count = simulation.count_marks()[Mark.PROPOSER_PREEMPTED]
+
+    run_round(simulation, simulation.nodes)
+
+    assert simulation.count_marks()[Mark.PROPOSER_PREEMPTED] == preemption_count

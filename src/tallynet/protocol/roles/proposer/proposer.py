@@ -104,6 +104,7 @@ class Proposer:
         self._has_quorum = True  # according to the cells' reports, at the last check
         self._evidence = NO_EVIDENCE  # of the last poll's responders
         self._accept_number = 0  # the poll number of the last Accept
+        self._has_result = False  # whether a prepared ballot has had the tally to propose
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -332,6 +333,12 @@ class Proposer:
         outcome: Bootstrap | Final | Abort | None = None
         reachable = leader.promised.members
         if (result := self.supervisor.build_final()) is not None:
+            had_result, self._has_result = self._has_result, True
+            if not had_result and leader.ballot < self._acceptor.state.promised:
+                # The ballot of the warm-up is superseded. Its Accept would be refused, and the
+                # backoff after that could outlast the competitor's abort timeout.
+                self._abandon_ballot()
+                return
             outcome, labels = result
             # The cells' reports are newer than phase 1. But a quorum will accept this decision, so
             # reports that leave less are wrong, and would give the next layout too few holders.
