@@ -73,6 +73,9 @@ FAILED_SEEDS = [
     3201874,
     7100050,
     1410160,
+    1503253,
+    1503321,
+    1503344,
 ]
 CHECKED_SEEDS = sorted(
     {*SEEDS, *FIRST_SEEDS, *FAILED_SEEDS}
@@ -84,12 +87,6 @@ CHECKED_SEEDS = sorted(
 def test_seed_violates_nothing(seed):
     failure = run_seed(seed).failure
     assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
-
-
-@pytest.mark.xfail(strict=True, reason="hang-134: the causes are unknown")
-@pytest.mark.parametrize("seed", [1503253, 1503321, 1503344])
-def test_open_seed_violates_nothing(seed):
-    assert run_seed(seed).failure is None
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Effects, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.simulation import machine
 from tallynet.simulation.frames import Frame
@@ -98,6 +99,17 @@ class Node:
         self.storage = storage
         self.disk_loss_count += 1
 
+    def save_contacts(self, registry: Registry) -> None:
+        """Keep the servers that have joined outside `storage`, as the runtime's `ContactWriter`."""
+        members = self.contacts | {member.index: member for member in registry.members.joins}
+        servers = {
+            index: member
+            for index, member in members.items()
+            if member.is_dialable and index != self.index and index not in registry.removed
+        }
+        if servers.keys() - self.contacts:
+            self.contacts = servers
+
     def run_job(self, cpu_seconds: float, on_done: Callable[[], object]) -> None:
         if cpu_seconds := cpu_seconds * self.host.cpu_scale * self.environment.scenario.cpu_scale:
             self.cpu_seconds += cpu_seconds
@@ -127,13 +139,13 @@ class Process(PeerDriver):
         rate = 1 + random.uniform(-1, 1) * scenario.max_clock_drift
         self.clock = Clock(self._scheduler, random.choice([0, random.uniform(0, 1e6)]), rate)
         arguments = node.member, node.storage, random.getrandbits(128), self.clock.read_time()
-        self.origin, contacts = node.storage.origin, list(node.contacts)
+        self.origin, self._contacts = node.storage.origin, node.contacts
         super().__init__(
             Peer(
                 scenario.genesis,
                 *arguments,
                 scenario.timing,
-                contacts=contacts,
+                contacts=list(self._contacts),
                 origin=self.origin,
                 compute_shared_secret=lambda _: bytes(32),  # simulated peers have no keys
             )
@@ -143,6 +155,7 @@ class Process(PeerDriver):
         # What the next step pays for.
         self._protocol_seconds, self._frame_count, self._handshake_count = 0.0, 0, 0
         self._batch: WriteBatch | None = None
+        self._saved_registry: Registry | None = None
         self._timer_number = 0
         self._immediate_timeout_count = 0
 
@@ -170,7 +183,7 @@ class Process(PeerDriver):
         self._restart_timer()
 
     def can_dial(self, peer: int) -> bool:
-        member = self.peer.registry.members.get(peer) or self.node.contacts.get(peer)
+        member = self.peer.registry.members.get(peer) or self._contacts.get(peer)
         return member is not None and member.is_dialable
 
     def call_peer(self, method: Callable[..., _Result], *arguments: object) -> _Result:
@@ -251,6 +264,9 @@ class Process(PeerDriver):
         return self.clock.read_time()
 
     def _report_progress(self) -> None:
+        if (registry := self.peer.registry) is not self._saved_registry:
+            self._saved_registry = registry
+            self.node.save_contacts(registry)
         for listener in self._hooks.on_progress:
             listener(self)
 
