@@ -39,6 +39,15 @@ An extension by twice the measured phase failed in all of 6 runs with 12 propose
 without a ballot would end that, but changes the relay's protocol, and was not tried. Seed 1000071 runs differently since other
 changes, so it is not shown that this fix ends its stall.
 
+## Seed 1504205
+
+Of its 80 peers, 32 receive no full-sized packet, and a round is not final after 600 s. Its first two aborts took 142 s with 6 proposers, and 170 s
+with 14. An abort needs complete polls at the start and the end of its timeout. Most polls were preempted before that,
+often by a peer that had just begun to propose, and so had a short backoff.
+
+A failed attempt: a proposer with two competitors raised its backoff to the higher ballot's counter times the poll interval, up to 45 s.
+The case with 30 proposers still failed. Of three runs of the seed's round, two missed the limit, and one without the change. It was not kept.
+
 ## Cost
 
 If the winner fails, the next ballot starts up to 45 s later. The second fix adds up to 45 s for each competitor whose ballot
