@@ -244,3 +244,23 @@ def test_vote_is_carried_over_if_its_wiped_voter_is_the_first_choice_to_carry_it
     simulation.network.lost_types.clear()
 
     assert voter in run_round(simulation, set(range(4)) - {voter}).counted
+
+
+def test_waiting_outbound_only_voters_do_not_prevent_the_abort_of_a_blocked_cell():
+    """The running voters alone are no quorum, which would be another cause to abort."""
+    members = [build_member(i, accepts_inbound=i < 5, is_intermittent=i >= 12) for i in range(18)]
+    simulation = start_network(members, FIXED_RATES)
+    status = get_status(simulation, 0)
+    server = min(set(range(5)) - {status.proposer, status.cell_leader})
+    voters, offline_voters = [server, *range(6, 14)], range(14, 18)
+    admit_votes(simulation, offline_voters)
+    simulation.stop_peers({*range(5), *offline_voters} - {server})
+    cut = simulation.cut_off_peers([5])  # an abort needs this acceptor
+    for voter in voters:  # the delay spreads their reports over the retry interval of 8 s
+        submit_votes(simulation, [voter])
+        simulation.scheduler.advance_time(11)
+    simulation.scheduler.advance_time(120)
+    simulation.network.remove_cut(cut)
+
+    final_round = simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    assert final_round.counted.keys() == {*voters, *offline_voters}

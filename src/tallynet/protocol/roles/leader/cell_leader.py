@@ -421,7 +421,15 @@ class CellLeader:
         self._outbox.send_message(voter, admission)
 
     def _send_report(self) -> None:
-        """Report to the proposer and, past each blocked one, to a backup."""
+        """Report to the proposer and, past each blocked one, to a backup.
+
+        An outbound-only peer reports only that it is blocked, and the end of that. Holders ignore
+        its ballots, so its other reports would deny that the cell's leader is blocked.
+        """
+        was_blocked = self._last_report is not None and self._last_report.blocked_cells
+        if not (self._epoch.is_server(self._index) or self._is_blocked or was_blocked):
+            self._report_recipient = None  # so that it answers every `CloseRequest`
+            return
         report = self._build_report()
         is_changed, self._last_report = report != self._last_report, report
         if is_changed:
