@@ -43,6 +43,9 @@ Longer routes, rare forwarders and long queues lost votes until [vote-101](vote-
 
 A searcher keeps its forwarder, so one phone sent 1.4 MB for 12 offline voters while five others sent none. Rotation was not tried.
 
+A slow forwarder also sends each vote several times. The searcher repeats its request while the answer is queued there, and the holder answers each
+copy. In the simulator, a phone with 32 kbit/s sent 932 kB for 4 votes of 94 kB.
+
 ## Tests
 
-`tests/simulation/test_tunnels.py`, in which the test of what is left is expected to fail, and `tests/protocol/test_tunnel_security.py`.
+`tests/simulation/test_tunnels.py`, in which the two tests of what is left are expected to fail, and `tests/protocol/test_tunnel_security.py`.

@@ -10,10 +10,12 @@ from tallynet.protocol.messages.tallying import FragmentsRequest
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
+from tallynet.tally.packing import compute_packed_size
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    deliver_message,
     run_round,
     start_peers,
     submit_votes,
@@ -164,6 +166,41 @@ def test_round_becomes_final_if_the_holder_behind_a_tunnel_stops():
     assert simulation.wait_for_round(2, 480).counted.keys() == {*range(4), *phones}
 
 
+def test_cell_waits_for_no_tunnel_if_half_of_the_old_holders_have_answered():
+    simulation, servers, voters = start_fleet(
+        6, 3, outbound_only_count=9, probe_count=50_000, class_count=32_000
+    )
+    forwarder, holders = voters[0] - 1, servers[3:]
+    connected = set(range(forwarder)) - set(holders)
+    admit_votes(simulation, voters)
+    simulation.stop_peers(voters)
+    cut_links(simulation, holders, connected)
+    cut_links(simulation, holders[1:], [forwarder])
+    submit_votes(simulation, connected)
+    wait_for_abort(simulation)
+    simulation.scheduler.advance_time(3)  # a search verifies its tunnels within that time
+    simulation.stop_peers([forwarder])
+
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() == connected | set(voters)
+
+
+def test_half_of_the_old_holders_prove_no_absence_if_one_has_rolled_back():
+    simulation, _, (voter,) = start_fleet(2, 1, outbound_only_count=12)
+    node, phones = simulation.nodes[0], range(2, voter)
+    snapshot = node.storage.copy_contents()
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, 0])
+    node.replace_storage(snapshot)
+    cut_links(simulation, [0], [1])
+    cut = cut_links(simulation, [1], phones)
+    start_peers(simulation, [0])
+    submit_votes(simulation, [0, *phones])
+    wait_for_abort(simulation)
+    simulation.network.remove_cut(cut)
+
+    assert voter in wait_for_participants(simulation, 1)
+
+
 def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder():
     simulation, (holder, *servers), phones = start_fleet(3, 11, outbound_only_count=2)
     simulation.stop_peers(servers)
@@ -176,15 +213,8 @@ def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder(
     assert wait_for_participants(simulation, 1) >= {holder, *phones[:6]}
 
 
-@pytest.mark.parametrize(
-    ("uplink_kbps", "holder", "phone_count"),
-    [
-        (32, 4, 6),
-        (64, 4, 6),
-        (32, 8, 11),
-    ],
-)
-def test_votes_are_awaited_while_they_queue_at_a_slow_forwarder(uplink_kbps, holder, phone_count):
+def start_slow_carry_over(uplink_kbps, holder, phone_count):
+    """Return the simulation, the only phone that reaches `holder`, and the offline voters."""
     omitted, phones = range(holder), range(holder + 1, holder + 1 + phone_count)
     voters = range(phones.stop, phones.stop + len(omitted))
     rates = [uplink_kbps if index in phones else 20_000 for index in range(voters.stop)]
@@ -206,8 +236,40 @@ def test_votes_are_awaited_while_they_queue_at_a_slow_forwarder(uplink_kbps, hol
     wait_for_abort(simulation)
     cut_links(simulation, [holder], phones[1:])
     submit_votes(simulation, phones)
+    return simulation, phones[0], voters
+
+
+@pytest.mark.parametrize(
+    ("uplink_kbps", "holder", "phone_count"),
+    [
+        (32, 4, 6),
+        (64, 4, 6),
+        (32, 8, 11),
+    ],
+)
+def test_votes_are_awaited_while_they_queue_at_a_slow_forwarder(uplink_kbps, holder, phone_count):
+    simulation, _, voters = start_slow_carry_over(uplink_kbps, holder, phone_count)
 
     assert simulation.wait_for_round(1, 900).counted.keys() >= set(voters)
+
+
+def test_votes_are_carried_over_if_their_only_forwarder_is_down_for_100_seconds():
+    simulation, forwarder, voters = start_slow_carry_over(64, holder=4, phone_count=6)
+    simulation.scheduler.advance_time(10)  # one vote takes 12 s
+    simulation.stop_peers([forwarder])
+    simulation.scheduler.advance_time(100)
+    simulation.start_peers([forwarder])
+
+    assert simulation.wait_for_round(1, 900).counted.keys() >= set(voters)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-50: queued votes are resent")
+def test_slow_forwarder_sends_each_vote_once():
+    simulation, forwarder, voters = start_slow_carry_over(32, holder=4, phone_count=6)
+    simulation.wait_for_round(1, 900)
+
+    vote_bytes = len(voters) * compute_packed_size(50_000, 15)
+    assert simulation.network.transports[forwarder].link.sent_bytes < 1.5 * vote_bytes
 
 
 @pytest.mark.parametrize(
@@ -232,6 +294,28 @@ def test_phones_dial_omitted_servers_that_rank_behind_their_backups(
     submit_votes(simulation, voters := {*omitted, *phones})
 
     assert wait_for_participants(simulation) == voters
+
+
+def test_replayed_tunnel_frames_change_no_result():
+    simulation, phones = start_split_servers([4], range(4))
+    replayed = []
+
+    def replay_frame(frame):
+        replayed.append(frame)
+        deliver_message(simulation, phones[0], frame.destination, frame)
+
+    def schedule_replays(process, _destination, frame):
+        for item in frame:
+            if type(item) is TunnelFrame and item.source == process.index and item not in replayed:
+                for delay in (0, 1, 10):
+                    simulation.scheduler.call_later(delay, replay_frame, item)
+
+    simulation.hooks.on_send.append(schedule_replays)
+    admit_offline_votes(simulation)
+    submit_votes(simulation, voters := {*range(4), *phones[:4]})
+
+    assert wait_for_participants(simulation) == voters | OFFLINE_VOTERS
+    assert {frame.source == 4 for frame in replayed} == {False, True}
 
 
 def list_forwarders(message_type, seconds):

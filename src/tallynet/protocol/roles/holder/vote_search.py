@@ -108,12 +108,14 @@ class VoteSearch:
         return functools.reduce(operator.or_, holders, NO_PEERS) & self._registered
 
     def _has_quorum(self, height: int) -> bool:
+        """A commit is on a majority, so half of the holders have it if none of them restarted."""
         rule, responders = self._cells[height].rule, Responders()
-        if 2 * len(self._answers[height]) <= len(rule.members):
+        if 2 * len(self._answers[height]) < len(rule.members):
             return False
         for peer, evidence in self._answers[height].items():
             responders |= Responders.from_member(peer, evidence.status)
-        return rule.is_quorum(responders, unreachable=rule.members)
+        fresh_count = len(responders.members - responders.restarted - responders.wiped)
+        return 2 * fresh_count >= len(rule.members) or rule.is_quorum(responders, rule.members)
 
     def _find_admitted_id(self) -> VoteId | None:
         return next(filter(None, map(self._read_admission, self._cells)), None)
