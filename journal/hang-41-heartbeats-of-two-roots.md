@@ -32,6 +32,8 @@ Samples of every second, from the cut on, showed three more causes. They occurre
 
 **Left.** While the tree changes its root, the new root counts only the peers that have already left the old one. In those 11 networks, single
 peers reported `no_quorum` for up to 13 s. Hiding that would delay the report of every true outage by as long. Only the status is wrong.
+The false report of an overloaded uplink has another cause: packet loss [breaks the connections](hang-63-pings-fill-a-thin-uplink.md) between the servers,
+and the root cannot tell that from an outage. The simulated queues drop no packets, so the test of that case, in `test_overloaded_servers.py`, injects the loss.
 
 **Cost.** Three heartbeats in place of one from each outbound-only child of the root while a server is down, and from every peer while there is no quorum.
 A lost quorum shows 2 s later for each level of the tree.

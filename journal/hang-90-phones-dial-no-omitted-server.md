@@ -8,5 +8,7 @@
 - **Cost:** One ping or dial in 10 s from each such phone to each such server.
 - **Left:** With more than 8 servers, the omitted one can rank too low. Without that limit, every phone of a large fleet would dial
   each absent server. The server can also report `no_quorum` until an abort gives it a role, since pings are not counted.
+- **Tried with the tunnels in place:** Without the limit, the case of 12 servers passes. That was not kept, since the fan-in of an omitted server would
+  grow with the fleet. Tunnels do not help: they carry only the requests of a carry-over, and no phone connects to this server.
 - **Test:** `test_phones_dial_omitted_servers_that_rank_behind_their_backups` in `tests/simulation/test_tunnels.py`; its case of 12
   servers is expected to fail.

@@ -59,6 +59,16 @@ def test_tunneled_request_is_authorized_by_the_role_of_its_source(role, expected
     assert len(replies) == expected_count
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-150: a frame has no nonce")
+def test_replayed_frame_is_refused():
+    simulation = start_two_cells()
+    receiver, peers = find_roles(simulation)
+    tunnels = simulation.nodes[receiver].process.peer._tunnels
+    frame = tunnels._cipher.encrypt_message(b"", peers["holder"], receiver, MESSAGE)
+
+    assert [tunnels.receive_frame(peers["phone"], frame) for _ in range(2)] == [MESSAGE, None]
+
+
 def test_invalid_frame_from_an_earlier_forwarder_is_no_error_of_the_last_one():
     simulation = start_two_cells()
     receiver, peers = find_roles(simulation)

@@ -65,6 +65,24 @@ def test_lasting_delay_hides_no_lost_quorum():
     assert get_status(simulation, root).cause == "no_quorum"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-41: packet loss counts as an outage"
+)
+def test_connections_that_an_overload_breaks_cause_no_report_of_a_lost_quorum():
+    """The simulated queues drop no packets, so the test drops the root's for 10 s."""
+    simulation = start_network(SERVER_COUNT, FIXED_RATES)
+    root = get_status(simulation, 0).proposer
+    report_delays(simulation, lambda process: [process.index], 30, has_loss=True)
+    cut = simulation.cut_off_peers([root])
+    simulation.scheduler.call_later(10, simulation.network.remove_cut, cut)
+    for server in set(range(SERVER_COUNT)) - {root}:
+        simulation.network.fail_connection(root, server)
+
+    for _ in range(300):
+        assert get_status(simulation, root).cause == "waiting_for_votes"
+        simulation.scheduler.advance_time(0.1)
+
+
 def test_overload_extends_the_straggler_timeout():
     simulation = start_network(5, FIXED_RATES, straggler_timeout_seconds=30)
     submit_votes(simulation, range(4))
