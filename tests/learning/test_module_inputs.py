@@ -60,5 +60,43 @@ def test_token_ids_stay_integers_without_private_rows():
 def test_probe_dtype_that_the_module_rejects_is_refused():
     with pytest.raises(ValueError, match="probes have dtype float32, and features int64"):
         create_learner(torch.nn.EmbeddingBag(3, 3), "i8", "f4")
-    with pytest.raises(ValueError, match="probes have dtype int64, and features float32"):
-        create_learner(torch.nn.Linear(3, 3), "f4", "i8", row_count=0)
+
+
+def test_learner_without_rows_distills_integer_probes():
+    learner = create_learner(module := torch.nn.Linear(3, 3), "f4", "i8", row_count=0)
+    assert learner.predict_vote(ROWS).tolist() == [-1] * 3
+    learner.distill_labels(ROWS, np.arange(3))
+    assert learner.predict_classes(ROWS).tolist() == module(torch.eye(3)).argmax(1).tolist()
+
+
+def test_narrow_token_ids_are_widened():
+    learner = create_learner(torch.nn.EmbeddingBag(3, 3), "i8", "u2")
+    assert learner.predict_vote(ROWS.astype("u2")).tolist() == learner.predict_vote(ROWS).tolist()
+
+
+@pytest.mark.parametrize("dtypes", [("f4", "u1"), ("u1", "f4")])
+def test_mixed_dtypes_are_refused_only_if_the_logits_depend_on_the_dtype(dtypes):
+    module = torch.nn.Linear(3, 3)
+    with module.register_forward_pre_hook(lambda _, inputs: inputs[0] / 255):
+        create_learner(module, *dtypes).distill_labels(ROWS.astype(dtypes[1]), np.arange(3))
+    module.register_forward_pre_hook(
+        lambda _, inputs: inputs[0] / (255 if inputs[0].dtype == torch.uint8 else 1)
+    )
+    torch.nn.init.eye_(module.weight)
+    with pytest.raises(ValueError, match="other logits for equal values of dtype uint8 and float"):
+        create_learner(module, *dtypes)
+
+
+def test_features_do_not_get_the_dtype_of_a_quantized_parameter():
+    module, batches = torch.nn.Sequential(torch.nn.Linear(3, 3)), []
+    module.weight = torch.nn.Parameter(torch.ones(1, dtype=torch.int8), requires_grad=False)
+    module.register_forward_pre_hook(lambda _, inputs: batches.append(inputs[0]))
+    create_learner(module).predict_classes(ROWS / 2)
+    assert batches[-1].tolist() == (ROWS / 2).tolist()
+
+
+def test_sparse_buffer_is_refused_by_name():
+    (module := torch.nn.Linear(3, 3)).register_buffer("matrix", torch.eye(3).to_sparse())
+    for function in (create_learner, adapter.describe_module):
+        with pytest.raises(ValueError, match=r"matrix has layout torch\.sparse_coo"):
+            function(module)

@@ -34,6 +34,7 @@ class Architecture(Struct, frozen=True, omit_defaults=True):
     # Of what is not merged, but gives the rows their meaning: layer types and frozen values.
     structure_digest: str = ""
     function_names: tuple[str, ...] = ()  # of the functions that layers hold, such as activations
+    extra_state_digest: str = ""  # of initial state that is neither a parameter nor a buffer
 
     @classmethod
     def from_initial_rows(cls, name: str, rows: Array) -> Self:

@@ -1,6 +1,8 @@
 """A learner for any scikit-learn classifier. It needs the `sklearn` extra."""
 
 import contextlib
+import logging
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -19,6 +21,12 @@ from tallynet.learning.sklearn_parameters import (
 )
 from tallynet.learning.task import Task
 from tallynet.tally.vector import ABSTAIN
+
+# A stratified split needs a row of each class per fold, and a covariance more rows than columns.
+# A class is rare if its row count is at most this number, or the column count.
+RARE_CLASS_ROW_COUNT = 20
+
+_logger = logging.getLogger(__name__)
 
 
 class SklearnLearner(FeatureLearner):
@@ -50,6 +58,34 @@ class SklearnLearner(FeatureLearner):
         super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
 
     def fit_model(self, features: Array, targets: Array) -> None:
+        """If the estimator refuses the rows, omit the rarest classes, since labels are final."""
+        try:
+            self._fit_estimator(features, targets)
+        except ValueError as error:
+            for is_omitted in self._iterate_rare_masks(targets, features[0].size):
+                with contextlib.suppress(ValueError):
+                    self._fit_estimator(features[~is_omitted], targets[~is_omitted])
+                    _logger.warning(
+                        "the fit omits %d rows of rare classes, because the estimator raised: %s",
+                        is_omitted.sum(),
+                        error,
+                    )
+                    return
+            raise
+
+    def _iterate_rare_masks(self, targets: Array, column_count: int) -> Iterator[Array]:
+        """Yield growing masks of the rows of rare classes, each with a minority of `targets`."""
+        row_counts = np.bincount(targets)[targets]
+        is_rare = row_counts <= max(RARE_CLASS_ROW_COUNT, column_count)
+        if len(private_classes := np.unique(self._targets)) > 1:
+            is_rare &= ~np.isin(targets, private_classes)  # the constructor must fit these
+        maximum_count = 0
+        while len(remaining_counts := row_counts[is_rare & (row_counts > maximum_count)]):
+            maximum_count = 2 * remaining_counts.min() - 1
+            if (mask := is_rare & (row_counts <= maximum_count)).mean() < 0.5:
+                yield mask
+
+    def _fit_estimator(self, features: Array, targets: Array) -> None:
         template = DummyClassifier() if len(np.unique(targets)) == 1 else self._template
         if self._task and self._class_order is not None:
             targets = np.argsort(self._class_order)[targets]

@@ -155,14 +155,16 @@ class Task(BaseTask):
         """Networks and checkpoints of format 1 have the digest of the pool in its own dtype.
 
         A task whose `class_names` are the class indices also matches the task without names.
-        Networks of earlier releases have the digest of a bridge without its `function_names`, or
-        also without its `structure_digest`.
+        Networks of earlier releases have the digest of a bridge without its `extra_state_digest`,
+        or also without its `function_names`, or also without its `structure_digest`.
         """
         if digest == self.compute_digest() or digest == self._hash_content(self.probe_pool.dtype):
             return True
         if self.bridge and self.bridge.architecture.structure_digest:
             architecture = self.bridge.architecture
-            if architecture.function_names:
+            if architecture.extra_state_digest:
+                architecture = msgspec.structs.replace(architecture, extra_state_digest="")
+            elif architecture.function_names:
                 architecture = msgspec.structs.replace(architecture, function_names=())
             else:
                 architecture = msgspec.structs.replace(architecture, structure_digest="")

@@ -1,8 +1,9 @@
 """A learner for any PyTorch module that returns class logits. It needs the `torch` extra."""
 
+import contextlib
 import hashlib
 import inspect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 import numpy as np
@@ -31,18 +32,31 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
     Each trainable parameter is flattened and cut into rows, the last one padded with zeros.
     """
     for name, value in (*module.named_parameters(), *module.named_buffers()):
+        _check_dense_tensor(name, value)
         if torch.nn.parameter.is_lazy(value):
             raise ValueError(
                 f"{name} of a lazy layer is uninitialized; call module on a batch of features first"
             )
-    shapes = ", ".join(str(list(parameter.shape)) for parameter in _list_trainable(module))
+    parameters = list(_find_trainable_parameters(module).values())
+    shapes = ", ".join(str(list(parameter.shape)) for parameter in parameters)
     name = f"{type(module).__name__}({shapes})"
-    architecture = Architecture.from_initial_rows(name, _read_rows(module, row_width))
+    architecture = Architecture.from_initial_rows(name, _read_rows(parameters, row_width))
     return msgspec.structs.replace(
         architecture,
         structure_digest=_hash_structure(module),
         function_names=_list_function_names(module),
+        extra_state_digest=_hash_extra_state(module),
     )
+
+
+def _check_dense_tensor(name: str, tensor: torch.Tensor) -> None:
+    if not torch.nn.parameter.is_lazy(tensor) and (
+        tensor.layout != torch.strided or tensor.is_quantized
+    ):
+        raise ValueError(
+            f"{name} has layout {tensor.layout} and dtype {tensor.dtype}; expected a dense tensor "
+            "that NumPy can store, so use to_dense() or dequantize()"
+        )
 
 
 def _list_function_names(module: torch.nn.Module) -> tuple[str, ...]:
@@ -64,11 +78,24 @@ def _hash_structure(module: torch.nn.Module) -> str:
         digest.update(repr(plain).encode())
     for value in (*module.parameters(), *module.buffers()):
         if not value.requires_grad:
-            array = _convert_tensor(value)
-            dtype = np.dtype("f4") if array.dtype.kind == "f" else array.dtype
-            digest.update(str(array.shape).encode())
-            digest.update(array.astype(dtype.newbyteorder("<")).tobytes())
+            digest.update(_serialize_tensor(value))
     return digest.hexdigest()
+
+
+def _hash_extra_state(module: torch.nn.Module) -> str:
+    """Hash the tensors from `get_extra_state`. Return "" if there are none."""
+    parts = [
+        _serialize_tensor(value)
+        for name, value in module.state_dict().items()
+        if name.rpartition(".")[2] == "_extra_state" and isinstance(value, torch.Tensor)
+    ]
+    return hashlib.sha256(b"".join(parts)).hexdigest() if parts else ""
+
+
+def _serialize_tensor(tensor: torch.Tensor) -> bytes:
+    array = _convert_tensor(tensor.detach())
+    dtype = np.dtype("f4") if array.dtype.kind == "f" else array.dtype
+    return str(array.shape).encode() + array.astype(dtype.newbyteorder("<")).tobytes()
 
 
 class TorchLearner(FeatureLearner):
@@ -76,7 +103,8 @@ class TorchLearner(FeatureLearner):
 
     Each of these fits has a new optimizer, so the module's `state_dict` is the whole state.
     For a bridge, `module` must have the same initial values on every peer, and `row_width` should
-    be the dimension of its embeddings, if it has any.
+    be the dimension of its embeddings, if it has any. The bridge's rows are the parameters that are
+    trainable at construction.
     """
 
     _is_incremental = True
@@ -110,16 +138,17 @@ class TorchLearner(FeatureLearner):
                     f"state_dict entry {name} has type {type(value).__name__}; expected a tensor, "
                     "also from get_extra_state, since a checkpoint stores only arrays"
                 )
+            _check_dense_tensor(name, value)
         self.module = module
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
         self._batch_size = batch_size
         self._architecture = describe_module(module, row_width)
-        initial_rows = _read_rows(module, row_width)
+        self._merged_names = list(_find_trainable_parameters(module))
+        self._eval_layers = [layer for layer in module.modules() if not layer.training]
+        initial_rows = self._read_merged_rows()
         super().__init__(features, targets, task=task, evidence_radius=evidence_radius)
-        self._row_changes: Array = np.linalg.norm(
-            _read_rows(module, row_width) - initial_rows, axis=1
-        )
+        self._row_changes: Array = np.linalg.norm(self._read_merged_rows() - initial_rows, axis=1)
 
     def predict_classes(self, features: Array) -> Array:
         self.module.eval()
@@ -146,44 +175,82 @@ class TorchLearner(FeatureLearner):
         return self._row_changes
 
     def get_rows(self, indices: Array) -> Array:
-        return np.asarray(_read_rows(self.module, self._architecture.row_width)[indices])
+        return np.asarray(self._read_merged_rows()[indices])
 
     def set_rows(self, indices: Array, rows: Array) -> None:
         row_width = self._architecture.row_width
-        all_rows = _read_rows(self.module, row_width)
+        all_rows = self._read_merged_rows()
         all_rows[indices] = rows
         values = torch.from_numpy(all_rows).flatten()
         with torch.no_grad():
-            for parameter in _list_trainable(self.module):
+            for parameter in self._list_merged_parameters():
                 size = parameter.numel()
                 parameter.copy_(values[:size].view(parameter.shape))
                 values = values[size + -size % row_width :]
 
+    def _list_merged_parameters(self) -> list[torch.nn.Parameter]:
+        parameters = dict(self.module.named_parameters())
+        return [parameters[name] for name in self._merged_names]
+
+    def _read_merged_rows(self) -> Array:
+        return _read_rows(self._list_merged_parameters(), self._architecture.row_width)
+
     def _check_private_data(self, task: Task) -> None:
+        """A fit concatenates private rows and probes, which must not change their logits."""
         super()._check_private_data(task)
-        dtype, probe_dtype = self._features.dtype, task.probe_pool.dtype
-        if (dtype.kind == "f") == (probe_dtype.kind == "f") or self._has_float_rows():
-            return
-        inputs = self._convert_features(np.zeros_like(task.probe_pool[:2]))
-        self.module.eval()
+        parts = [part for part in (self._features, task.probe_pool) if len(part)]
+        common_dtype = np.result_type(*parts)
         try:
-            with torch.no_grad():
-                self._compute_logits(inputs)
+            for part in parts:
+                if part.dtype.kind != "f" and part.dtype != common_dtype:
+                    self._check_conversion(part[: self._batch_size], common_dtype)
         except ValueError as error:
             raise ValueError(
-                f"the task's probes have dtype {probe_dtype}, and features {dtype}; {error}"
+                f"the task's probes have dtype {task.probe_pool.dtype}, and features "
+                f"{self._features.dtype}; {error}"
             ) from error
 
-    def _has_float_rows(self) -> bool:
-        """The dtype of an empty array is no evidence: NumPy's default is float."""
-        return len(self._features) > 0 and self._features.dtype.kind == "f"
+    def _check_conversion(self, batch: Array, dtype: np.dtype[np.generic]) -> None:
+        expected, actual = (
+            self._evaluate_batch(self._convert_features(rows)).float()
+            for rows in (batch, batch.astype(dtype))
+        )
+        if not torch.allclose(actual, expected, rtol=0.01, atol=0.001, equal_nan=True):
+            raise ValueError(
+                f"the module returns other logits for equal values of dtype {batch.dtype} and "
+                f"{dtype}, so give features the dtype and the scale of the probes"
+            )
 
     def _convert_features(self, features: Array) -> torch.Tensor:
-        """Give floats the module's dtype, and integers too if the private rows are floats."""
-        parameter = next(self.module.parameters())
-        dtype = parameter.dtype if features.dtype.kind == "f" or self._has_float_rows() else None
+        """Give floats the module's dtype. Integers keep theirs, unless the module refuses it."""
+        parameter = next(filter(_has_compute_dtype, self.module.parameters()))
         native_features = np.ascontiguousarray(features, features.dtype.newbyteorder("="))
-        return torch.tensor(native_features, dtype=dtype, device=parameter.device)
+
+        def create_tensor(rows: Array, dtype: torch.dtype | None) -> torch.Tensor:
+            return torch.tensor(rows, dtype=dtype, device=parameter.device)
+
+        if features.dtype.kind == "f":
+            return create_tensor(native_features, parameter.dtype)
+        for dtype in (None, torch.int64, parameter.dtype):
+            with contextlib.suppress(AssertionError, TypeError, ValueError):
+                self._evaluate_batch(create_tensor(native_features[: self._batch_size], dtype))
+                return create_tensor(native_features, dtype)
+        return create_tensor(native_features, None)  # the caller reports the module's error
+
+    def _evaluate_batch(self, inputs: torch.Tensor) -> torch.Tensor:
+        """Return logits without a change of buffers or of the CPU's random number generator."""
+        self.module.eval()
+        with torch.no_grad(), torch.random.fork_rng(devices=[]):
+            return self._compute_logits(inputs)
+
+    def _set_training_mode(self) -> None:
+        """A frozen layer that was in evaluation mode at construction keeps its buffers."""
+        self.module.train()
+        for layer in self._eval_layers:
+            if {parameter.requires_grad for parameter in layer.parameters()} == {False}:
+                for sublayer in layer.modules():
+                    if sublayer in self._eval_layers and list(sublayer.buffers(recurse=False)):
+                        sublayer.training = False
 
     def _compute_logits(self, inputs: torch.Tensor) -> torch.Tensor:
         try:
@@ -200,7 +267,7 @@ class TorchLearner(FeatureLearner):
         classes = torch.tensor(targets, dtype=torch.int64, device=inputs.device)
         highest_class = int(targets.max())
         optimizer = self._create_optimizer(self.module.parameters())
-        self.module.train()
+        self._set_training_mode()
         # Batches of nearly equal size: batch normalization rejects a remainder of one row.
         batch_count = -(-len(inputs) // self._batch_size)
         for _ in range(self._epoch_count):
@@ -222,14 +289,20 @@ class TorchLearner(FeatureLearner):
                 )
 
 
-def _list_trainable(module: torch.nn.Module) -> list[torch.nn.Parameter]:
-    return [parameter for parameter in module.parameters() if parameter.requires_grad]
+def _has_compute_dtype(parameter: torch.Tensor) -> bool:
+    """Integers and 8-bit floats only store quantized weights."""
+    is_float = parameter.is_floating_point() or parameter.is_complex()
+    return is_float and parameter.element_size() > 1
 
 
-def _read_rows(module: torch.nn.Module, row_width: int) -> Array:
+def _find_trainable_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
+    return {name: value for name, value in module.named_parameters() if value.requires_grad}
+
+
+def _read_rows(parameters: Iterable[torch.nn.Parameter], row_width: int) -> Array:
     parts = [
         torch.nn.functional.pad(parameter.detach().flatten(), (0, -parameter.numel() % row_width))
-        for parameter in _list_trainable(module)
+        for parameter in parameters
     ]
     rows = _convert_tensor(torch.cat(parts)).reshape(-1, row_width)
     return rows.astype(np.promote_types(rows.dtype, np.float32), copy=False)

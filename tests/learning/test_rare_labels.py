@@ -1,0 +1,33 @@
+"""learn-172: a few final labels of a class do not stop a `SklearnLearner`."""
+
+import numpy as np
+import pytest
+from sklearn.calibration import CalibratedClassifierCV
+from sklearn.discriminant_analysis import QuadraticDiscriminantAnalysis
+from sklearn.naive_bayes import GaussianNB
+
+from tallynet.learning import Task
+from tallynet.learning.sklearn_adapter import SklearnLearner
+
+CLASSES = np.arange(120) % 3
+PROBES = np.random.default_rng(0).normal(size=(120, 2)) + 20 * CLASSES[:, None]
+TASK = Task(PROBES, class_names=range(5))
+
+
+@pytest.mark.parametrize("private_rows", [CLASSES < 2, [0]])
+@pytest.mark.parametrize(
+    "estimator", [QuadraticDiscriminantAnalysis(), CalibratedClassifierCV(GaussianNB(), cv=5)]
+)
+def test_rare_classes_that_the_estimator_refuses_are_omitted(estimator, private_rows, caplog):
+    learner = SklearnLearner(estimator, PROBES[private_rows], CLASSES[private_rows], task=TASK)
+    rare_labels = [3] if isinstance(estimator, QuadraticDiscriminantAnalysis) else [3, 4, 4]
+    learner.distill_labels(PROBES, np.r_[rare_labels, CLASSES[len(rare_labels) :]])
+    learner.set_state(learner.get_state())
+    np.testing.assert_array_equal(learner.predict_classes(PROBES), CLASSES)
+    assert f"omits {len(rare_labels)} rows of rare classes" in caplog.text
+
+
+def test_other_errors_are_raised_despite_a_rare_class():
+    learner = SklearnLearner(GaussianNB(), PROBES, CLASSES, task=TASK)
+    with pytest.raises(ValueError, match="NaN"):
+        learner.distill_labels(np.array([[0, 0], [np.nan, 0]]), np.array([3, 0]))
