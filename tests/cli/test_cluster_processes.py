@@ -1,7 +1,9 @@
 """`tallynet cluster start`, `status` and `stop`, with real peer processes."""
 
 import json
+import pickle
 import resource
+import signal
 import socket
 import subprocess
 import sys
@@ -184,3 +186,24 @@ def test_second_process_on_a_peer_directory_is_refused(create_running_cluster):
     result = subprocess.run(command, capture_output=True, text=True, timeout=HANG_TIMEOUT_SECONDS)
     assert result.returncode == 1
     assert "another process is running the peer" in result.stderr
+
+
+def test_sigterm_stops_the_peers_of_a_thread_that_outlives_the_main_thread(create_stopped_cluster):
+    """api-171"""
+    cluster = create_stopped_cluster(1)
+    program = """
+import os, pickle, signal, sys, threading
+from tallynet.cluster.launcher import run_cluster
+
+def run_application():
+    threading.main_thread().join()
+    with run_cluster(pickle.load(sys.stdin.buffer)):
+        os.kill(os.getpid(), signal.SIGTERM)
+        threading.Event().wait()
+
+threading.Thread(target=run_application).start()
+"""
+    command, content = [sys.executable, "-c", program], pickle.dumps(cluster)
+    result = subprocess.run(command, input=content, timeout=HANG_TIMEOUT_SECONDS, check=False)
+    assert result.returncode == -signal.SIGTERM
+    wait_until(lambda: not get_processes(cluster))

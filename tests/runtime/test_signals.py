@@ -44,3 +44,23 @@ def test_deferred_signal_is_delivered_although_the_block_raises():
             raise OSError
     finally:
         signal.signal(signal.SIGINT, previous_handler)
+
+
+def test_sigterm_ends_a_forked_child_even_during_its_fork_hooks():
+    """api-170"""
+    program = """
+import os, signal
+os.register_at_fork(after_in_child=lambda: signal.raise_signal(signal.SIGTERM))
+from tallynet.runtime.signals import interrupt_on_termination
+
+with interrupt_on_termination():
+    if os.fork() == 0:
+        os._exit(0)
+    print(os.waitstatus_to_exitcode(os.wait()[1]))
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    except KeyboardInterrupt:
+        print("interrupted")
+"""
+    output = subprocess.check_output([sys.executable, "-c", program], text=True)
+    assert output == f"{-signal.SIGTERM}\ninterrupted\n"

@@ -20,6 +20,7 @@ from tallynet.cluster.processes import (
     stop_processes,
 )
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
+from tallynet.cluster.watchdog import run_watchdog
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.remedies import explain_status
 from tallynet.runtime.handshake import EXCLUSION_REASONS
@@ -83,7 +84,7 @@ def run_cluster(
     report_progress: ProgressCallback = lambda progress: None,
 ) -> Iterator[Cluster]:
     """Run the peers during the block. Ctrl-C, SIGTERM and SIGHUP stop them too."""
-    with interrupt_on_termination():
+    with interrupt_on_termination(), run_watchdog(cluster):
         start_cluster(cluster, timeout_seconds=timeout_seconds, report_progress=report_progress)
         try:
             yield cluster

@@ -2,7 +2,6 @@
 
 import time
 from collections.abc import Collection, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Literal
 
 from msgspec import Struct
@@ -15,6 +14,7 @@ from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
 from tallynet.runtime.api.remedies import HEALTHY_CAUSES, describe_wait, explain_status
+from tallynet.runtime.tasks import map_in_threads
 
 QUERY_TIMEOUT_SECONDS = 5.0
 QUERY_THREAD_COUNT = 32
@@ -60,8 +60,7 @@ def query_statuses(peers: Collection[PeerEntry]) -> dict[PeerEntry, PeerStatus |
         except ClientError as error:
             return error
 
-    with ThreadPoolExecutor(QUERY_THREAD_COUNT) as executor:
-        return dict(zip(peers, executor.map(query_status, peers), strict=True))
+    return dict(zip(peers, map_in_threads(query_status, peers, QUERY_THREAD_COUNT), strict=True))
 
 
 def collect_cluster_status(cluster: Cluster) -> ClusterStatus:

@@ -1,15 +1,19 @@
 """Make sure that a signal cannot leave processes or partial files behind."""
 
 import contextlib
+import os
 import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator
 from types import FrameType
+from typing import Any
 
 REPEAT_INTERVAL_SECONDS = 0.5
 _SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _received_signals: list[int] = []  # since the last call of `interrupt_on_termination`
+_replaced_handlers: list[tuple[int, Any]] = []  # with their signal numbers, the outermost first
+_fork_state = threading.local()
 
 
 def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
@@ -20,8 +24,7 @@ def interrupt_on_termination() -> contextlib.AbstractContextManager[None]:
     """
 
     def is_replaceable(handler: object) -> bool:
-        is_nested = getattr(handler, "__module__", None) == __name__
-        return not is_nested and handler not in (signal.SIG_IGN, None)
+        return not _is_own_handler(handler) and handler not in (signal.SIG_IGN, None)
 
     _received_signals.clear()
     return _replace_handlers(_raise_interrupt, is_replaceable)
@@ -92,6 +95,38 @@ def _replace_handlers(
     with contextlib.ExitStack() as stack:
         if threading.current_thread() is threading.main_thread():
             for number in _SIGNALS:
-                if is_replaceable(signal.getsignal(number)):
+                if is_replaceable(previous_handler := signal.getsignal(number)):
+                    _replaced_handlers.append((number, previous_handler))
+                    stack.callback(_replaced_handlers.pop)
                     stack.callback(signal.signal, number, signal.signal(number, handler))
         yield
+
+
+def _is_own_handler(handler: object) -> bool:
+    return getattr(handler, "__module__", None) == __name__
+
+
+def _block_signals() -> None:
+    """Python discards a handled signal that reaches a child before its fork hooks have run."""
+    _fork_state.mask = signal.pthread_sigmask(
+        signal.SIG_BLOCK, _SIGNALS if _replaced_handlers else ()
+    )
+
+
+def _restore_signal_mask() -> None:
+    signal.pthread_sigmask(signal.SIG_SETMASK, _fork_state.mask)
+
+
+def _restore_child_handlers() -> None:
+    """A forked child has no clean-up to run, and `multiprocessing` relies on SIGTERM to end it."""
+    for number, handler in reversed(_replaced_handlers):
+        if _is_own_handler(signal.getsignal(number)):
+            signal.signal(number, handler)
+    _restore_signal_mask()
+
+
+os.register_at_fork(
+    before=_block_signals,
+    after_in_parent=_restore_signal_mask,
+    after_in_child=_restore_child_handlers,
+)

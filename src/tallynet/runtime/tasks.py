@@ -2,10 +2,12 @@
 
 import asyncio
 import concurrent.futures
+import functools
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
+_Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
 
@@ -26,16 +28,39 @@ async def run_in_thread(function: Callable[[], _Result]) -> _Result:
     the exit of the process.
     """
     future = concurrent.futures.Future[_Result]()
-
-    def run_function() -> None:
-        if future.set_running_or_notify_cancel():
-            try:
-                future.set_result(function())
-            except Exception as error:
-                future.set_exception(error)
-
-    threading.Thread(target=run_function, name="worker", daemon=True).start()
+    _start_worker([(future, function)])
     return await asyncio.wrap_future(future)
+
+
+def map_in_threads(
+    function: Callable[[_Item], _Result], items: Iterable[_Item], thread_count: int
+) -> list[_Result]:
+    """Like `ThreadPoolExecutor.map`, which refuses work once the main thread has returned."""
+    calls = [
+        (concurrent.futures.Future[_Result](), functools.partial(function, item)) for item in items
+    ]
+    pending_calls = iter(calls)  # shared by the threads
+    try:
+        for _ in range(min(thread_count, len(calls))):
+            _start_worker(pending_calls)
+        return [future.result() for future, _ in calls]
+    finally:
+        for future, _ in calls:
+            future.cancel()
+
+
+def _start_worker(
+    calls: Iterable[tuple[concurrent.futures.Future[_Result], Callable[[], _Result]]],
+) -> None:
+    def run_calls() -> None:
+        for future, function in calls:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(function())
+                except Exception as error:
+                    future.set_exception(error)
+
+    threading.Thread(target=run_calls, name="worker", daemon=True).start()
 
 
 def _raise_task_exception(task: asyncio.Task[None]) -> None:
