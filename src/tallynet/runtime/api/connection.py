@@ -55,8 +55,9 @@ class ConnectionGroup:
             }
             if not sizes or sum(sizes.values()) + byte_count <= MAX_TRANSFER_BYTES:
                 return
+            next_poll = self._poll_count + 1  # concurrent waits advance the clock only once
             await asyncio.sleep(_POLL_SECONDS)
-            self._poll_count += 1
+            self._poll_count = max(self._poll_count, next_poll)
 
     def record_progress(self, connection: "Connection", body: _Buffer) -> None:
         """A body that several connections send counts once."""

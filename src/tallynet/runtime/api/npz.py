@@ -30,8 +30,7 @@ class NpzEncoder:
         tally: Tally | None = None,
     ) -> memoryview:
         """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
-        arrays = () if tally is None else (tally.row_offsets, tally.classes, tally.counts)
-        byte_count = _MAX_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
+        byte_count = estimate_body_bytes(tally)
         if byte_count <= MAX_SMALL_BODY_BYTES:
             return _encode_npz(self._class_count, tally)
         async with self._lock:
@@ -40,6 +39,11 @@ class NpzEncoder:
                 body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
                 self._bodies[key] = body
         return body
+
+
+def estimate_body_bytes(tally: Tally | None = None) -> int:
+    arrays = () if tally is None else (tally.row_offsets, tally.classes, tally.counts)
+    return _MAX_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
 
 
 def _encode_npz(class_count: int, tally: Tally | None) -> memoryview:

@@ -1,9 +1,11 @@
 """The request handlers. openapi.py and docs/http-api.md describe them."""
 
 import asyncio
+import contextlib
 import hashlib
 import time
-from collections.abc import Callable
+import weakref
+from collections.abc import Awaitable, Callable, Hashable
 from typing import TypeVar
 
 import msgspec
@@ -23,7 +25,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
 )
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
-from tallynet.runtime.api.npz import NpzEncoder
+from tallynet.runtime.api.npz import NpzEncoder, estimate_body_bytes
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import (
     parse_boolean,
@@ -49,6 +51,7 @@ DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
 # with the default timeout of 0 would fail on a healthy network.
 MINIMUM_FETCH_SECONDS = 10.0
 MINIMUM_CAPACITY_WAIT_SECONDS = 30.0  # below the time that `Client` waits beyond `timeout`
+TALLY_RELEASE_SECONDS = 10.0  # of waiting for capacity; the tally is then freed, and fetched again
 _FETCH_POLL_SECONDS = 0.9  # `Peer` keeps fetching while a request is repeated once a second
 # Votes and decisions report their progress. A vote's poll only renews the lease of a closed set.
 _WAIT_POLL_SECONDS = DEFAULT_TIMING.demand_lease_seconds / 2
@@ -73,6 +76,7 @@ class Routes:
         self._requests = driver.requests
         self._settings = driver.directory.genesis.settings
         self._npz_encoder = NpzEncoder(self._settings.class_count)
+        self._label_bodies = weakref.WeakValueDictionary[bytes, memoryview]()
 
     def list_routes(self) -> list[Route]:
         return [
@@ -158,13 +162,18 @@ class Routes:
         return build_json_response(record)
 
     async def get_labels(self, request: Request) -> Response:
-        return Response(serialize_vector((await self._fetch_labels(request)).vector), BINARY_TYPE)
+        labels = await self._fetch_labels(request)
+        return self._build_shared_response(serialize_vector(labels.vector))
 
     async def get_count_exponents(self, request: Request) -> Response:
         if (exponents := (await self._fetch_labels(request)).count_exponents) is None:
             message = "the labels have no count exponents, because minimum_label_votes is 1"
             raise ApiError(404, "no_counts", message)
-        return Response(exponents.tobytes(), BINARY_TYPE)
+        return self._build_shared_response(exponents.tobytes())
+
+    def _build_shared_response(self, body: bytes) -> Response:
+        """Equal bodies in transfer are one object, which counts once toward the transfer limit."""
+        return Response(self._label_bodies.setdefault(body, memoryview(body)), BINARY_TYPE)
 
     async def _fetch_labels(self, request: Request) -> Labels:
         round_number = parse_path_number(request, "round")
@@ -198,27 +207,55 @@ class Routes:
             )
             return None if tally is None else [tally]
 
-        tallies = await self._fetch_final_result(
-            round_number,
-            deadline - time.monotonic(),
-            read_tallies,
-            lambda: self._requests.list_lost_rounds()[1],
-        )
-        if tallies is None:
-            message = (
-                f"too few peers have answered with intact parts of round {round_number}'s tally"
+        async def fetch_tallies(fetch_deadline: float) -> list[Tally]:
+            tallies = await self._fetch_final_result(
+                round_number,
+                fetch_deadline - time.monotonic(),
+                read_tallies,
+                lambda: self._requests.list_lost_rounds()[1],
             )
-            raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
+            if tallies is None:
+                message = (
+                    f"too few peers have answered with intact parts of round {round_number}'s tally"
+                )
+                raise ApiError(503, "unavailable", append_fault(message, self._driver.get_status()))
+            return tallies
+
         key = (round_number, start, stop)
-        wait_seconds = max(deadline - time.monotonic(), MINIMUM_CAPACITY_WAIT_SECONDS)
+        body = await self._build_tally_body(request, key, fetch_tallies, deadline)
+        return Response(body, BINARY_TYPE)
+
+    async def _build_tally_body(
+        self,
+        request: Request,
+        key: Hashable,
+        fetch_tallies: Callable[[float], Awaitable[list[Tally]]],
+        deadline: float,
+    ) -> memoryview:
+        """A wait for capacity does not hold the encoder's lock, and a long one holds no tally."""
+
+        async def require_capacity(byte_count: int) -> None:
+            async with asyncio.timeout(0):
+                await request.wait_for_capacity(byte_count)
+
+        tallies = await fetch_tallies(deadline)
+        byte_count = estimate_body_bytes(*tallies)
+        deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
         try:
-            encoding = self._npz_encoder.encode_tally(key, request.wait_for_capacity, *tallies)
-            async with asyncio.timeout(wait_seconds):
-                body = await encoding
+            async with asyncio.timeout(deadline - time.monotonic()):
+                while True:
+                    with contextlib.suppress(TimeoutError):
+                        return await self._npz_encoder.encode_tally(key, require_capacity, *tallies)
+                    try:
+                        async with asyncio.timeout(TALLY_RELEASE_SECONDS):
+                            await request.wait_for_capacity(byte_count)
+                    except TimeoutError:
+                        tallies.clear()
+                        await request.wait_for_capacity(byte_count)
+                        tallies = await fetch_tallies(deadline)
         except TimeoutError:
             message = "other clients of this peer are still reading large tallies"
             raise ApiError(503, "unavailable", message) from None
-        return Response(body, BINARY_TYPE)
 
     async def get_decision(self, request: Request) -> Response:
         height = parse_path_number(request, "height")

@@ -1,0 +1,90 @@
+"""api-172: reads that wait for capacity, and readers of equal labels."""
+
+import asyncio
+from http.client import HTTPResponse
+
+from tallynet.runtime.api import connection
+from tests.cluster.support import wait_until
+from tests.runtime.processes import format_request, run_round
+from tests.runtime.support import run_async
+
+# Every tally is large. Only one row fits, until the file `capacity` exists in the peer's directory.
+LIMITED_CAPACITY = """
+import asyncio, os, sys, weakref
+from tallynet.runtime.api import connection, npz, routes
+
+async def wait_for_capacity(_, byte_count):
+    while byte_count > 5_000 and not os.path.exists(sys.argv[-1] + "/capacity"):
+        print("no capacity", file=sys.stderr)
+        await asyncio.sleep(0.05)
+
+def encode_tally(self, key, wait, tally, original=npz.NpzEncoder.encode_tally):
+    weakref.finalize(tally.classes, print, "tally freed", file=sys.stderr)
+    return original(self, key, wait, tally)
+
+connection.ConnectionGroup.wait_for_capacity = wait_for_capacity
+npz.NpzEncoder.encode_tally = encode_tally
+npz.MAX_SMALL_BODY_BYTES = 0
+routes.TALLY_RELEASE_SECONDS = 0.1
+"""
+# Keeps each body as if it were in transfer, and logs its identity.
+RETAINED_BODIES = """
+import sys
+from tallynet.runtime.api.routes import Routes
+
+async def get_labels(self, request, original=Routes.get_labels, responses=[]):
+    responses.append(response := await original(self, request))
+    print(len(responses), "responses:", len({id(r.body) for r in responses}), file=sys.stderr)
+    return response
+
+Routes.get_labels = get_labels
+"""
+
+
+def start_peer_with_final_round(prepare_network, setup_code):
+    _, (peer,) = prepare_network(1)
+    peer.start(setup_code)
+    peer.wait_for_state()
+    run_round([peer], 1)
+    return peer
+
+
+def test_waiting_read_does_not_block_one_that_fits(prepare_network):
+    peer = start_peer_with_final_round(prepare_network, LIMITED_CAPACITY)
+    with peer.open_socket() as client:
+        client.sendall(format_request("GET", "/v1/rounds/1/tally?timeout=600"))
+        wait_until(lambda: peer.has_logged("no capacity"))
+        assert peer.get_resource("/v1/rounds/1/tally?timeout=30&start=0&stop=1").status == 200
+
+
+def test_waiting_read_frees_its_tally_and_fetches_it_again(prepare_network):
+    peer = start_peer_with_final_round(prepare_network, LIMITED_CAPACITY)
+    with peer.open_socket() as client, HTTPResponse(client) as response:
+        client.sendall(format_request("GET", "/v1/rounds/1/tally?timeout=600"))
+        wait_until(lambda: peer.has_logged("tally freed"))
+        (peer.path / "capacity").touch()
+        response.begin()
+        expected_body = peer.get_resource("/v1/rounds/1/tally?timeout=60").body
+        assert (response.status, response.read()) == (200, expected_body)
+
+
+def test_readers_of_equal_labels_share_a_body(prepare_network):
+    peer = start_peer_with_final_round(prepare_network, RETAINED_BODIES)
+    assert peer.get_resource("/v1/rounds/1/labels").status == 200
+    wait_until(lambda: peer.has_logged("2 responses:"))
+    assert peer.has_logged("2 responses: 1")
+
+
+@run_async
+async def test_concurrent_waits_do_not_shorten_the_stall_timeout(monkeypatch):
+    group, sleep_seconds, sleep = connection.ConnectionGroup(), {}, asyncio.sleep
+
+    async def record_sleep(seconds):
+        task = asyncio.current_task()
+        sleep_seconds[task] = sleep_seconds.get(task, 0) + seconds
+        await sleep(0)
+
+    monkeypatch.setattr(asyncio, "sleep", record_sleep)
+    group.record_progress(object(), bytes(2**20))
+    await asyncio.gather(*map(group.wait_for_capacity, [connection.MAX_TRANSFER_BYTES] * 10))
+    assert round(max(sleep_seconds.values())) == connection.STALL_TIMEOUT_SECONDS
