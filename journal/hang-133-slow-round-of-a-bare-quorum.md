@@ -5,5 +5,8 @@
 - **Cause:** Waits for silent peers add up. In one trace, the bootstrap took 45 s, the abort 42 s and the search for earlier votes 55 s.
   Seed 1301887 missed the same limit while its proposal waited for one silent relay after another. Seed 1303746 also missed it, and was not traced.
   Both run differently since unrelated changes, and passed then.
+  In a second trace, the peers fell silent just after they had answered the bootstrap's poll, so that decision listed 255 as reachable. It took 40 s,
+  the poll that makes the peers ready 30 s, the abort 20 s, and the second attempt over 90 s. Three directed runs, in which the peers pause
+  during the bootstrap's proposal, took 66 to 117 s. They meet the limit, so the test still uses the seed.
 - **Fix:** None was tried. A shorter search could drop acknowledged votes.
 - **Test:** `tests/simulation/test_bare_quorum.py`, which is expected to fail.
