@@ -2,7 +2,9 @@
 
 import pytest
 
+from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.roles.proposer.supervisor import Phase
 from tallynet.protocol.services.routing.relay import Relay
 from tests.simulation.support import FIXED_RATES, run_round, start_network, submit_votes
@@ -63,3 +65,22 @@ def test_result_is_not_proposed_in_a_superseded_ballot():
     run_round(simulation, simulation.nodes)
 
     assert simulation.count_marks()[Mark.PROPOSER_PREEMPTED] == preemption_count
+
+
+@pytest.mark.parametrize("partition_seconds", [20, 30])
+def test_ballot_from_a_healed_partition_is_no_duel(partition_seconds):
+    simulation = start_network(60, FIXED_RATES, relay_fanout=3)
+    submit_votes(simulation, range(60))
+    cuts = []
+
+    def split_fleet(process, recipient, frame):
+        requests = [item.request for item in frame if type(item) is RelayRequest]
+        if not cuts and any(type(request) is Accept for request in requests):
+            cuts.append(simulation.cut_off_peers(range(0, 60, 2)))
+
+    simulation.hooks.on_send.append(split_fleet)
+    simulation.wait_until(lambda: bool(cuts), 60, "the proposal")
+    simulation.scheduler.advance_time(partition_seconds)
+    simulation.network.cuts.clear()
+    simulation.wait_for_round(1, 10)
+    assert simulation.count_marks()[Mark.PROPOSER_PREEMPTED]

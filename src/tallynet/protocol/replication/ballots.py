@@ -40,8 +40,12 @@ class Ballots:
         self.start_time = self._clock.now + self._random.uniform(0, self._backoff)
 
     def handle_preemption(self, higher_ballot: Ballot, phase_seconds: float = 0.0) -> None:
-        """The competitor first gets time for two phases as long as the preempted one."""
-        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS)
+        """In a duel, the competitor first gets time for two phases as long as the preempted one.
+
+        One preemption shows no duel: the phase may have spanned a partition, whose other side has
+        left a higher ballot behind.
+        """
+        min_delay = min(2 * phase_seconds, MAX_BACKOFF_SECONDS) if self._competitors else 0.0
         # The competing leader starts up to one ballot per poll interval while this process waits.
         margin = math.ceil((min_delay + self._backoff) / self._timing.poll_interval_seconds) + 1
         self._highest_counter = higher_ballot.counter + margin

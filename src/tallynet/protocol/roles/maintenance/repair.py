@@ -374,6 +374,8 @@ class Repair:
                     self._get_losses(job)[job.height].add(key)
                 elif job.is_blocked and rebuild.vote is None:  # its answers would grow stale
                     height_state.reconstruction.discard_rebuild(rebuild)
+                # A rebuild fetches a whole vote, so until a loss is proven, one at a time suffices.
+                is_loss_likely = job.height in self._get_losses(job)
 
     def _check_base_labels(self, job: _Job, missing: list[FragmentKey]) -> None:
         """Votes are coded against the previous labels, so they are blocked or lost with those."""

@@ -8,7 +8,9 @@ on this.
 """
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import reduce
 from itertools import chain, islice
+from operator import or_
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -26,6 +28,8 @@ from tallynet.protocol.records.serialization import decode_value, encode_value
 
 # Of each old cell: those with the lowest indices learn of every new disk, so they can count them.
 MAX_INFORMED_SERVER_COUNT = 16
+# A server asks this many others of a cell at once. After an outage, each would otherwise poll all.
+REQUEST_WINDOW_SIZE = 12
 _KEY = Key(Table.CONFIRMATIONS, 1)  # of the servers that are known to lack fragments
 _RoundRanges = dict[int, tuple[int, int]]
 
@@ -107,7 +111,7 @@ class ShareConfirmations:
         if reply.is_wiped and reply.last_stored_round < self._history.last_final_round:
             self.add_lacking_servers([sender], first_round=1)
         if self._first_height <= reply.height <= self._history.height:
-            for peer in self._view.available - self._responders:
+            for peer in (self._find_assigned_peers() & self._view.available) - self._responders:
                 if (number := reply.confirmed_rounds.get(peer)) is not None:
                     self._confirmed_rounds[peer] = max(number, self._confirmed_rounds.get(peer, 0))
             self._confirmed_rounds[sender] = reply.last_stored_round
@@ -131,7 +135,8 @@ class ShareConfirmations:
                 self._outbox.send_message(peer, build_reply())
 
     def check_timeouts(self) -> None:
-        recipients = PeerSet.from_indices(self._lacking_rounds) & self._view.available
+        lacking = PeerSet.from_indices(self._lacking_rounds) & self._view.available
+        recipients = self._select_recipients(lacking, REQUEST_WINDOW_SIZE)
         for number, peers in self._get_awaited_peers().items():
             recipients |= peers
             for assignment in self._assignments[number]:
@@ -141,6 +146,16 @@ class ShareConfirmations:
             self._clock.schedule_tick()
             if peer != self._index and self._retries.should_transmit(peer, peer):
                 self._outbox.send_message(peer, ShareRequest(self._history.height))
+
+    def _select_recipients(self, peers: PeerSet, count: int) -> PeerSet:
+        """Each server starts after its own index, and learns of other `peers` from the replies."""
+        earlier = peers & PeerSet.from_range(0, self._index)
+        return PeerSet.from_indices(islice(chain(peers - earlier, earlier), count))
+
+    def _find_assigned_peers(self) -> PeerSet:
+        """Only their confirmations are passed on, so that no reply grows with the fleet."""
+        groups = (item.peers for items in self._assignments.values() for item in items)
+        return reduce(or_, groups, NO_PEERS)
 
     def _store_lacking_rounds(self, rounds: _RoundRanges) -> None:
         if rounds != self._lacking_rounds:
@@ -158,7 +173,10 @@ class ShareConfirmations:
         return self._awaited
 
     def _find_unconfirmed_peers(self, round_number: int, assignment: _Assignment) -> PeerSet:
-        """Return the empty set unless they exceed `assignment.tolerated_count`."""
+        """Return the empty set unless they exceed `assignment.tolerated_count`.
+
+        Of many, return only so many that the round stays missing until one of them confirms.
+        """
         peers, tolerated_count = assignment.peers, assignment.tolerated_count
         candidates = assignment.repairers
         if not tolerated_count and assignment.abort_count < self._abort_count:
@@ -172,7 +190,9 @@ class ShareConfirmations:
         ranges = self._lacking_rounds.items()
         lacking = (peer for peer, (first, last) in ranges if first <= round_number <= last)
         unconfirmed |= peers & PeerSet.from_indices(lacking)
-        return unconfirmed if len(unconfirmed) > tolerated_count else NO_PEERS
+        if len(unconfirmed) <= tolerated_count:
+            return NO_PEERS
+        return self._select_recipients(unconfirmed, max(REQUEST_WINDOW_SIZE, tolerated_count + 1))
 
 
 def _count_aborts(epoch: Epoch) -> int:

@@ -1,0 +1,40 @@
+# hang-180: after a partition had healed, a large fleet overloaded itself
+
+## Found
+
+The lead developer, a model, ran `partition_heal` with 1,000 real peers on `6c0616e`. Round 2, with an even split for 30 s, was final 159 s after the heal, and failed
+the check `round_stalled`. The mean peer sent 80 V, and the worst 539 V. In 0.2.0 that round took 16 s, and 11 V.
+
+## Causes and fixes
+
+Earlier fixes had added all four causes. Their tests and the simulator's seeds have few peers or tiny votes, so none showed the traffic.
+`simulate-fleet --peers 200 --workload partition_heal --traffic` did.
+
+| cause | fix |
+| --- | --- |
+| The timeout of a dispersal ran while its cell had no quorum. At the heal, voters took their delegate or themselves for failed, and uploaded to the leader ([hang-4](hang-4-partial-links-stall-round.md)). One leader dispersed 38 votes. | The timeout counts from the first of a series of requests by a leader. A cell without a quorum sends none. |
+| After a round with absent holders, each holder polled every server that recreated a fragment of its cell. | It polls 12, or one more than may lack their share, so the status cannot change before one of them confirms. |
+| Each answer listed the confirmations of the whole fleet. | A server keeps only those of its own cells. |
+| A stalled repair rebuilt every vote of its transfer, only to learn whether one is lost. | It rebuilds one at a time until a loss is proven. |
+
+In the simulated round, labels came this long after the heal:
+
+| | seconds | mean upload | worst upload |
+| --- | --- | --- | --- |
+| 0.2.0 | 7 | 10 V | 28 V |
+| before | 44 | 22 V | 194 V |
+| with the first three fixes | 15 | 17 V | 46 V |
+| with all four | 11 | 14 V | 42 V |
+| and with [hang-181](hang-181-backoff-after-a-partition.md) | 7 | 14 V | 42 V |
+
+## Wrong guess
+
+The route search of [vote-101](vote-101-running-holder-counts-as-unreachable.md) floods the fleet, and had never run at this size. But no attempt was aborted, so it did not run.
+
+## Cost
+
+A voter leaves a failed delegate a few seconds later, since a leader asks only after its receipt timeout. In a large cell, `first_missing_round` can become null some seconds later.
+
+## Tests
+
+`tests/simulation/test_fan_in.py` has one for each cause.
