@@ -146,6 +146,56 @@ def test_removal_of_silent_phones_does_not_make_a_minority_a_majority():
     assert list_final_rounds(simulation) == {0}
 
 
+def join_phones(simulation, phones):
+    for phone in phones:
+        simulation.add_node(build_member(phone, is_intermittent=True))
+    start_peers(simulation, phones)
+
+
+def remove_peers(simulation, peers):
+    process = simulation.nodes[0].process
+    simulation.request_removal(process, peers)
+    simulation.wait_until(
+        lambda: process.peer.registry.removed.issuperset(peers), TIMEOUT_SECONDS, "removal"
+    )
+
+
+def test_majority_counts_removed_phones_that_joined_recently_but_no_unused_index():
+    simulation = start_fleet(peer_count=19)
+    join_phones(simulation, [19, 20])
+    admit_votes(simulation, range(10, 19))
+    simulation.cut_off_peers(range(10))
+    run_round(simulation, range(10))
+    remove_peers(simulation, [19, 20, 30, 31])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {0}
+    assert get_status(simulation, 0).progress.confirmation_quorum == 11
+
+
+def test_join_after_removals_does_not_let_half_of_the_peers_finalize():
+    """The quorum of votes is 8 with 12 and with 13 registered peers."""
+    simulation = start_fleet()
+    cut = simulation.cut_off_peers(range(7, 15))
+    remove_peers(simulation, [12, 13, 14])
+    join_phones(simulation, [15])
+    run_round(simulation, [*range(7), 15])
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert list_final_rounds(simulation) == {0}
+
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    assert get_status(simulation, 0).last_final_round == 1
+
+
+def test_final_round_stays_final_if_an_upgrade_raises_the_required_count(monkeypatch):
+    simulation = decide_round(start_fleet())
+    visit_until_ready(simulation, PHONES[:3])
+    simulation.stop_peers(SERVERS)
+    monkeypatch.setattr(Finality, "_compute_required_count", lambda _: PHONES.stop)
+    start_peers(simulation, SERVERS)
+    assert list_final_rounds(simulation) == {1}
+
+
 def test_confirmed_loss_of_most_phones_ends_the_wait():
     simulation = decide_round(start_fleet())
     process = simulation.nodes[0].process

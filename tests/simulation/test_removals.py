@@ -371,6 +371,29 @@ def test_minority_does_not_become_a_quorum_by_removals(batch_size):
     assert simulation.last_final_round == 1
 
 
+@pytest.mark.parametrize("genesis_count", [5, 6])
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_minority_does_not_become_a_quorum_by_removing_recent_joins(genesis_count, round_count):
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(20)]
+    simulation = start_network(members[:genesis_count], FIXED_RATES)
+    for member in members[genesis_count:]:
+        simulation.add_node(member)
+    start_peers(simulation, range(genesis_count, 20))
+    for _ in range(round_count):
+        run_round(simulation, range(20))
+    simulation.scheduler.advance_time(30)
+    simulation.cut_off_peers(range(6))
+    for phone in range(6, 16):
+        submit_removals(simulation, 0, [phone])
+        simulation.scheduler.advance_time(30)
+    submit_votes(simulation, range(6))
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    status = get_status(simulation, 0)
+    assert (status.last_final_round, status.registered_count) == (round_count, 17)
+    assert "--confirm-loss" in status.pending_removals.reason
+
+
 def test_phones_that_are_gone_are_removed_with_a_confirmation():
     simulation = cut_off_three_servers()
     simulation.stop_peers(range(3, 15))

@@ -145,10 +145,14 @@ class Finality:
         """Count the removed peers that may only be cut off, up to the quorum of votes.
 
         `RemovalPolicy` keeps that quorum a majority of both, unless the operator overrides it.
+        A later join need not raise the quorum, which can then be exactly half of both.
         """
-        registry = self._history.epoch.registry
-        peer_count = len(registry.members) + count_recent_removals(self._history)[1]
-        return min(peer_count // 2 + 1, registry.compute_quorum(self._identity.settings))
+        registry, removals = self._history.epoch.registry, count_recent_removals(self._history)
+        peer_count = len(registry.members) + removals.silent_count
+        maximum_count = registry.compute_quorum(self._identity.settings)
+        if removals.has_later_joins and 2 * maximum_count == peer_count:
+            maximum_count = len(registry.members)
+        return min(peer_count // 2 + 1, maximum_count)
 
     def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:
         if decision is self._decision:

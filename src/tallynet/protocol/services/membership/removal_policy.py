@@ -16,7 +16,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.chain.recent_removals import count_recent_removals
+from tallynet.protocol.chain.recent_removals import RecentRemovals, count_recent_removals
 from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.messages.membership import Verdict
 from tallynet.protocol.placement.placement import count_required_fragments
@@ -238,7 +238,7 @@ class RemovalPolicy:
         """
         if not silent:
             return ""
-        has_intermittent_peers, earlier_count = self._recent_removals
+        has_intermittent_peers, earlier_count, _ = self._recent_removals
         remaining_count = len(self._registry.indices - peers)
         quorum = compute_share(remaining_count, self._settings.quorum_percent)
         total_count = remaining_count + len(silent) + earlier_count
@@ -252,7 +252,7 @@ class RemovalPolicy:
         )
 
     @cached_property
-    def _recent_removals(self) -> tuple[bool, int]:
+    def _recent_removals(self) -> RecentRemovals:
         return count_recent_removals(self._history)
 
     def _explain_delay(
