@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tallynet.client import ApiError, NotFinalError, RoundClosedError, RoundNotOpenError
+from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
 from tests.cli.test_intermittent import create_network
@@ -108,3 +109,32 @@ def test_operator_ends_the_wait_after_the_loss_of_all_phones(cluster, tmp_path, 
 
     assert client.get_record(1, HANG_TIMEOUT_SECONDS).state == "final"
     assert client.get_decision(2) == decision
+
+
+def test_member_list_has_a_phone_that_joins_during_the_wait(cluster, tmp_path, free_ports):
+    device, path = tmp_path / "device", tmp_path / "certificates.json"
+    api_port = free_ports[PHONES.stop]
+    run_command("membership", "request", device, "--intermittent", "--api-port", api_port)
+    run_command("membership", "sign", cluster.directory, device / "request.json", "--output", path)
+    run_command("membership", "install", device, path)
+    with EmbeddedPeer(device) as peer:
+        assert peer.wait_until_ready(HANG_TIMEOUT_SECONDS).last_final_round == 0
+    client = cluster.peers[0].create_client()
+    wait_until(lambda: client.get_status().registered_count == PHONES.stop + 1)
+
+    command = ("membership", "list", cluster.directory / "peers/0000", "--format=indices")
+    assert list(map(int, run_command(*command).split())) == list(range(PHONES.stop + 1))
+    assert run_command(*command, "--absent-rounds=1") == ""
+
+
+def test_recovery_names_the_round_that_it_aborts_and_the_result_that_it_keeps(cluster):
+    run_command("cluster", "stop", cluster.directory, "--peer=1", "--peer=2")
+    server_directory = cluster.directory / "peers/0000"
+    command = ("cluster", "recover", cluster.directory, server_directory, "--lost=1", "--lost=2")
+    prompt = run_command(*command, exit_code=1)
+    assert "It aborts the open attempt of round 2," in prompt
+    assert "Round 1 keeps its result" in prompt
+    assert "Round 1 keeps its result" in run_command(*command, "--after-round=0")
+
+    decisions = iterate_decisions(cluster.peers[0].create_client(), 0)
+    assert {decision.round_number for decision in decisions if decision.is_recovery} == {2}

@@ -193,7 +193,8 @@ def list_members(peer_directory: Path, absent_round_count: int, output_format: s
     members = [
         member
         for member in listing.members
-        if listing.last_final_round - (member.last_round or member.first_round - 1)
+        # After a join during the wait for confirmations, `first_round` is `last_final_round` + 2.
+        if max(0, listing.last_final_round - (member.last_round or member.first_round - 1))
         >= absent_round_count
     ]
     if output_format == "json":

@@ -17,6 +17,7 @@ from tallynet.cluster.recovery import (
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
+from tallynet.protocol.interface import Status
 
 
 @click.command("recover")
@@ -51,11 +52,13 @@ def recover_without_quorum(
     first_status = client.get_status()
     last_round = first_status.last_final_round
     if after_round != last_round:
+        open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
         raise OperatorError(
-            f"nothing was changed. The last final round of this peer is {last_round}. If a stopped "
+            f"nothing was changed. The last final round of this peer is {last_round}."
+            f"{_describe_unconfirmed_round(first_status)} If a stopped "
             "peer or a lost disk had later ones, a recovery decides them again, with other labels. "
-            f"It aborts the open attempt of round {last_round + 1}, and gives up the votes, labels "
+            f"It aborts the open attempt of round {open_round}, and gives up the votes, labels "
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
             f"and members that no remaining peer has are reverted.{removal} To accept that, add "
@@ -73,7 +76,10 @@ def recover_without_quorum(
     if not has_advanced:
         click.echo("The network has a quorum, and needs no recovery.")
     elif status.state != "ready" or has_recovery_decision(client, first_status.undecided_height):
-        click.echo(f"The network continues after round {status.last_final_round}.")
+        click.echo(
+            f"The network continues after round {status.last_final_round}."
+            f"{_describe_unconfirmed_round(status)}"
+        )
     else:
         click.echo(
             "The network has a quorum. The peers have decided a proposal of their own, and this "
@@ -85,6 +91,12 @@ def recover_without_quorum(
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
             err=True,
         )
+
+
+def _describe_unconfirmed_round(status: Status) -> str:
+    if not status.unconfirmed_decision_count:
+        return ""
+    return f" Round {status.last_final_round + 1} keeps its result, which awaits confirmations."
 
 
 def _record_lost_peers(directory: Path, lost_peers: set[int]) -> None:
