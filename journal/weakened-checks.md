@@ -127,3 +127,13 @@ It accepted the others:
 - **Stricter:** the former expected failures in `test_duels.py` and `test_tunnels.py`, with unchanged limits, and the second wipe in `test_silent_servers.py`.
 - **The new expected failures** hide no earlier test. Each of the 21 in the project fails for the reason that its entry states.
   That of [vote-35](vote-35-refused-vector-takes-the-slot.md) shows the stall, but no correct fix could pass it, as its entry says.
+
+The same reader accepted the changes of others up to 324ab17:
+
+- **`Node.save_contacts`** follows the runtime's `ContactWriter`, except that its write is immediate. The old model lacked a file that real peers have.
+- **A learner without rows** must abstain, so the refusal that `test_module_inputs.py` required was a bug.
+- **Three seeds** moved from an expected failure to `FAILED_SEEDS`, and the test of a slow forwarder kept its cases and its limit.
+
+`_wait_for_repair` can still report a false violation, as it could before this correction: in seed 9668, and in 8406 at 1ab5df9. A restored holder of a small cell
+waits for the offline holder to confirm the open round's log. That round needs the offline server, so the status is as documented. The check is unchanged,
+since it cannot tell this wait from an unfinished repair.
