@@ -16,6 +16,8 @@ from tallynet.protocol.services.membership.removal_policy import FleetState
 # While the number of reachable peers grows by this share, a blocked attempt may yet recover.
 RECOVERY_GROWTH_PERCENT = 2
 MAX_TIMEOUT_DOUBLING_COUNT = 5
+# Later attempts end before wiped peers are renewed: one that keeps losing its disk would abort all.
+MAX_EARLY_RENEWAL_ATTEMPT = 2
 
 
 class AbortPolicy:
@@ -111,7 +113,7 @@ class AbortPolicy:
 
     def _find_cause_to_renew(self, fleet: FleetState) -> tuple[Mark, str] | None:
         """Return why an attempt that is waiting for votes should be replaced by a new one."""
-        if self._prover.is_renewing and not self._supervisor.is_closing:
+        if self._prover.is_renewing and not self._check_round_ending(fleet):
             wiped_count = len(self._prover.wiped)
             return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {wiped_count}"
         if self._supervisor.has_enough_votes:
@@ -133,8 +135,15 @@ class AbortPolicy:
             return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
         return None
 
+    def _check_round_ending(self, fleet: FleetState) -> bool:
+        """Return whether the wiped peers wait for the close, or for a carry-over."""
+        supervisor = self._supervisor
+        if self._epoch.attempt <= MAX_EARLY_RENEWAL_ATTEMPT:
+            return supervisor.is_closing
+        return supervisor.has_enough_votes or self._check_carry_over(fleet)
+
     def _check_carry_over(self, fleet: FleetState) -> bool:
-        """Return whether joins and removals wait for a carry-over, which an abort would restart.
+        """Return whether a renewal waits for a carry-over, which an abort would restart.
 
         A short one ends while the timeout of the abort runs. Only a longer one cancels that.
         """

@@ -1,0 +1,18 @@
+# hang-183: a leader that keeps losing its disk stalls a slow carry-over (open)
+
+## Found
+
+The lead developer, a model, while testing [hang-182](hang-182-crash-loop-with-an-empty-disk.md); only in the simulator. With 3 servers at 64 kbit/s, one vote needs about 20 s.
+The cell's first leader started with an empty disk every 15 or 30 s, and no vote was carried over in 600 s. The code before that fix stalls too.
+
+## Probable cause
+
+Each new process takes the lead again, and ends before one vote is rebuilt and dispersed. That is from the status, and was not traced.
+
+## Not tried
+
+Denying the role to a peer that has just restarted. All peers must then agree on that, or two leaders compete.
+
+## Test
+
+The last case of `test_round_outlasts_a_long_carry_over` in `tests/simulation/test_crash_loops.py` is expected to fail.
