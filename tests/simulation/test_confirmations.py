@@ -345,3 +345,38 @@ def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count
     simulation.wait_for_round(1, 2 * TIMEOUT_SECONDS)
 
     simulation.wait_until(lambda: list_final_rounds(simulation) == {1}, TIMEOUT_SECONDS, "round 1")
+
+
+@pytest.mark.parametrize("is_proposer_cut", [False, True])
+def test_confirmations_do_not_stay_on_a_leader_that_reaches_no_quorum(is_proposer_cut):
+    simulation = decide_round(start_fleet())
+    layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
+    parents = {p: layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in PHONES}
+    visitors = [phone for phone in PHONES if parents[phone] == status.cell_leader]
+    assert len(visitors) == 3
+    isolated = {status.cell_leader, status.proposer} if is_proposer_cut else {status.cell_leader}
+    cut_both_ways(simulation, isolated, connected := set(SERVERS) - isolated)
+
+    visit_until_ready(simulation, visitors)
+
+    assert {get_status(simulation, peer).last_final_round for peer in connected} == {1}
+
+
+def test_phone_that_the_final_decision_registers_is_ready_only_after_its_confirmation():
+    simulation, phone = start_fleet(), PHONES.stop
+    admit_votes(simulation, PHONES[:4])
+    simulation.stop_peers(PHONES)
+    (node := simulation.add_node(build_member(phone, is_intermittent=True))).start_process()
+
+    def stop_ready_phone(process):
+        if process.index == phone and process.peer.is_ready:
+            node.stop_process()
+
+    simulation.hooks.on_progress.append(stop_ready_phone)
+    simulation.scheduler.advance_time(20)
+    run_round(simulation, SERVERS)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+
+    assert simulation.chain.finals[1].joins == (node.member,)
+    assert node.process is None
+    assert get_status(simulation, 0).progress.confirmation_count == len(SERVERS) + 1

@@ -448,7 +448,7 @@ class Peer:
 
     def _handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
         self._freshness.handle_freshness_reply(reply)
-        self._finality.handle_freshness_reply(reply)
+        self._finality.handle_freshness_reply(sender, reply)
         self._forwarder.handle_reply(reply)
 
     def _handle_join_request(self, sender: int, request: JoinRequest) -> None:
@@ -500,6 +500,7 @@ class Peer:
 
     def _apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self._attempt, None
+        was_ready = ended is not None and ended.is_ready
         if ended is not None:
             ended.announce_decision(decisions[0].compute_hash())
         self._height_states.unload_height(self._history.height)
@@ -510,7 +511,7 @@ class Peer:
             archive_closed_sets(self._disk, history.get_last_height(round_number))
         erase_removed_voters(self._disk, history)
         self._freshness.handle_decisions(decisions)
-        self._finality.handle_new_height()
+        self._finality.handle_new_height(was_ready)
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
         history.truncate_tables()

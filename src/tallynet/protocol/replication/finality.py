@@ -13,7 +13,7 @@ A peer votes in the next round only after that, so every earlier decided round i
 import math
 from functools import partial
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
@@ -45,8 +45,11 @@ class Finality:
         self._written_state = FINAL_STATE
         self.required_count = 0
         self._reported_count: int | None = None  # by a server that has this peer's confirmation
+        self._storing_servers = NO_PEERS  # those that have reported a count
+        self._proof_senders = NO_PEERS  # each has reached a quorum since this process started
+        self._was_ready = False  # whether this peer was ready when it received `_decision`
         self._unconfirmed_height: float = math.inf  # at which a poll has found no majority
-        self.handle_new_height()
+        self.handle_new_height(was_ready=False)
 
     @property
     def height(self) -> int:
@@ -82,15 +85,26 @@ class Finality:
     @property
     def is_caught_up(self) -> bool:
         """Whether this peer has every round that was final before its process started."""
-        if not self._has_older_unconfirmed_decision:
-            return True
-        return not self.needs_server_count and self._history.height >= self._unconfirmed_height
+        is_polled = self._history.height >= self._unconfirmed_height
+        is_current = is_polled or not self._has_older_unconfirmed_decision
+        return is_current and not self.needs_server_count
 
     @property
     def needs_server_count(self) -> bool:
-        """An intermittent peer may stop once it is ready, so a server needs its confirmation."""
-        is_unreported = self._identity.certificate.is_intermittent and self._reported_count is None
-        return is_unreported and self._has_older_unconfirmed_decision
+        """An intermittent peer may stop once it is ready, so a server needs its confirmation.
+
+        That must be one of `list_proving_servers`, unless a non-server has forwarded the proof.
+        """
+        if not self._identity.certificate.is_intermittent or self.state.is_final or self._was_ready:
+            return False
+        return not self._storing_servers or all(
+            self._history.epoch.is_server(peer) and peer not in self._storing_servers
+            for peer in self._proof_senders
+        )
+
+    def list_proving_servers(self) -> list[int]:
+        """Return the servers that have forwarded a proof of freshness to this process."""
+        return list(filter(self._history.epoch.is_server, self._proof_senders))
 
     @property
     def _has_older_unconfirmed_decision(self) -> bool:
@@ -99,7 +113,8 @@ class Finality:
             return False
         return self._freshness.get_acceptor_status(decision.height + 1) is not AcceptorStatus.FRESH
 
-    def handle_new_height(self) -> None:
+    def handle_new_height(self, was_ready: bool) -> None:
+        """`was_ready`: whether this peer was ready at its previous height."""
         history = self._history
         if not history.needs_confirmations:
             self._decision = None
@@ -107,16 +122,21 @@ class Finality:
             return
         if self._decision is None or self._decision.round_number != history.last_final_round:
             self._load_state(history.get_final(history.last_final_round)[0])
+            self._storing_servers, self._was_ready = NO_PEERS, was_ready
         if not self._written_state.is_final:
             self.required_count = self._compute_required_count()
             self.merge_state(ConfirmationState(self._own))
 
-    def handle_freshness_reply(self, reply: FreshnessReply) -> None:
-        if reply.nonce == self._identity.nonce and not reply.has_confirmations:
+    def handle_freshness_reply(self, sender: int, reply: FreshnessReply) -> None:
+        if reply.nonce != self._identity.nonce:
+            return
+        self._proof_senders |= PeerSet.from_indices([sender])
+        if not reply.has_confirmations:
             self._unconfirmed_height = min(self._unconfirmed_height, reply.undecided_height)
 
-    def record_server_count(self, confirmation_count: int) -> None:
-        if self._reported_count is None:
+    def record_server_count(self, server: int, confirmation_count: int) -> None:
+        if server not in self._storing_servers:
+            self._storing_servers |= PeerSet.from_indices([server])
             self._outbox.notify_progress()
         self._reported_count = confirmation_count
 

@@ -5,7 +5,8 @@ and returns it, so every server has all confirmations, and none has a role to ha
 is no server sends only its own confirmation, and gets only the count.
 
 A parent can be cut off from the other servers. So an intermittent peer becomes ready only with the
-reply of its cell's leader, through which it also gets the proof that a quorum has answered.
+reply of a server through which it also gets the proof that a quorum has answered. That is usually
+its cell's leader, so it sends its confirmation there without waiting for the proof.
 The state also goes to the backups of the heartbeats. A server that may be cut off asks the
 outbound-only acceptors that it hears, since those can be its only link to the other servers.
 """
@@ -74,8 +75,8 @@ class ConfirmationExchange:
 
     def handle_reply(self, sender: int, reply: ConfirmationReply) -> None:
         self._finality.merge_state(reply.state)
-        if self._is_server(sender) and self._select_leader() in (None, sender):
-            self._finality.record_server_count(reply.confirmation_count)
+        if self._is_server(sender):
+            self._finality.record_server_count(sender, reply.confirmation_count)
         if (parent := self._parents.get(sender)) is not None:
             parent.state |= reply.state
         self._clock.schedule_check(self._clock.now)
@@ -92,8 +93,10 @@ class ConfirmationExchange:
                     self._send_reply(child)
         for peer in self._list_parents():
             self._update_parent(peer, state)
-        if (leader := self._select_leader()) is not None:
-            self._update_parent(leader, state)
+        if self._finality.needs_server_count:
+            for server in (self._select_leader(), *self._finality.list_proving_servers()):
+                if server is not None:
+                    self._update_parent(server, state)
         if is_degraded and not state.is_final and self._clock.check_deadline(self._gossip_time):
             self._gossip_time = self._clock.now + self._compute_repeat_delay()
             self._clock.schedule_check(self._gossip_time)
@@ -106,10 +109,7 @@ class ConfirmationExchange:
         return [peer for peer in peers if peer in self._acceptors and not self._is_server(peer)]
 
     def _select_leader(self) -> int | None:
-        """Return the server whose reply this peer needs to become ready, if there is one."""
-        if not self._finality.needs_server_count or not (
-            cell := self._layout.get_cell(self._index)
-        ):
+        if not (cell := self._layout.get_cell(self._index)):
             return None
         return self._detector.select_peer(
             filter(self._is_server, cell.iterate_leaders(self._height))
