@@ -4,5 +4,5 @@
 - **Symptom:** All 3 peers lose the labels of round 2, or of the last round, 3. After 1,500 s, all are still `catching_up`. By reading, `cluster recover` refuses too.
 - **Cause:** Votes are coded against the last final labels, so a peer without them starts no attempt. Labels are stored as deltas back to a keyframe, every 16th round.
   [ret-13](ret-13-lost-rounds.md) covers only the rounds before that one.
-- **Fix:** None was tried. It needs a decision that resets the codec's reference, which changes the stored format and the tallies of later rounds.
+- **Fix:** Since [ops-190](ops-190-lost-labels-block-recovery.md), the operator can give up those rounds. To continue with their records was not tried. It needs a decision that resets the codec's reference, which changes the stored format and the tallies of later rounds.
 - **Test:** `test_network_continues_after_every_copy_of_recent_labels_is_lost` in `tests/simulation/test_damage.py`, which is expected to fail.

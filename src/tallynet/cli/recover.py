@@ -7,6 +7,7 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
 from tallynet.cli.signing import wait_for_status
 from tallynet.client import Client
+from tallynet.cluster.damaged_peers import read_last_stored_height, rewind_stopped_peer
 from tallynet.cluster.recovery import (
     has_recovery_decision,
     record_applied_removals,
@@ -16,7 +17,8 @@ from tallynet.cluster.recovery import (
 )
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
-from tallynet.formatting import format_peers
+from tallynet.formatting import format_count, format_peers
+from tallynet.protocol.diagnosis import MISSING_LABELS_REASON
 from tallynet.protocol.interface import Status
 
 
@@ -47,17 +49,31 @@ def recover_without_quorum(
 
     DIRECTORY has the operator key, and PEER_DIRECTORY is that of a running server. Start every
     other peer that you can first: any of them may have later rounds.
+
+    If no peer has the labels that the next round needs, first run this for each peer that reports
+    that, while it is stopped. It discards the rounds after its last intact labels.
     """
+    if rewind_stopped_peer(directory, peer_directory, after_round):
+        click.echo(
+            f"The peer has discarded the rounds after {after_round}; a copy of its database is in "
+            "state/damaged-N. Do the same for each peer that reports lost labels. Then start all "
+            "peers, wait a minute, and run this command for a running server."
+        )
+        return
+    stored_height = read_last_stored_height(peer_directory)  # first: the peer can decide more
     client = Client.from_peer_directory(peer_directory)
     first_status = client.get_status()
     last_round = first_status.last_final_round
     if after_round != last_round:
+        if first_status.progress.reason == MISSING_LABELS_REASON:
+            raise OperatorError(f"nothing was changed: {MISSING_LABELS_REASON}")
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
         raise OperatorError(
             f"nothing was changed. The last final round of this peer is {last_round}."
             f"{_describe_unconfirmed_round(first_status)} If a stopped "
             "peer or a lost disk had later ones, a recovery decides them again, with other labels. "
+            f"{_describe_gap(first_status.undecided_height, stored_height)}"
             f"It aborts the open attempt of round {open_round}, and gives up the votes, labels "
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
@@ -97,6 +113,17 @@ def _describe_unconfirmed_round(status: Status) -> str:
     if not status.unconfirmed_decision_count:
         return ""
     return f" Round {status.last_final_round + 1} keeps its result, which awaits confirmations."
+
+
+def _describe_gap(undecided_height: int, stored_height: int) -> str:
+    if stored_height < undecided_height:
+        return ""
+    rounds = format_count(stored_height - undecided_height + 1, "later round")
+    return (
+        f"This peer had decided up to {rounds}, and cannot use them, since its database lacks the "
+        f"decision of height {undecided_height}, as after damage or a backup of a running peer. "
+        "A recovery deletes them; to keep them, start a peer or restore a backup that has them. "
+    )
 
 
 def _record_lost_peers(directory: Path, lost_peers: set[int]) -> None:

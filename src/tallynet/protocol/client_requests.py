@@ -15,6 +15,7 @@ from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.rewind import RewindPlan, plan_rewind
 from tallynet.protocol.chain.round_records import (
     build_current_record,
     build_final_record,
@@ -84,6 +85,9 @@ class ClientRequests:
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
         return self._repair.lost_rounds
+
+    def plan_rewind(self) -> RewindPlan | None:
+        return plan_rewind(self._history, self._labels)
 
     def get_status(self) -> Status:
         epoch, attempt = self._history.epoch, self._get_attempt()

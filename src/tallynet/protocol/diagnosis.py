@@ -19,6 +19,10 @@ from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 DIVERGENCE_REASON = (
     "the peers around this one have another chain of decisions, as after a restore from a backup"
 )
+MISSING_LABELS_REASON = (
+    "this peer has lost labels that the next round needs, and no other peer has sent them yet; if "
+    "none has them, stop this peer and run `tallynet cluster recover` on its directory"
+)
 
 
 def diagnose_round(
@@ -50,7 +54,7 @@ def diagnose_round(
     elif not is_registered:
         cause, reason = "not_registered", "this peer is not registered"
     elif attempt is None:
-        cause, reason = "catching_up", "this peer is fetching labels that its disk has lost"
+        cause, reason = "catching_up", MISSING_LABELS_REASON
     elif heartbeats.is_isolated:
         cause, reason = "isolated", "this peer reaches no peer that accepts connections"
     elif reachable_count is not None and heartbeats.lacks_quorum:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import sqlite3
 from pathlib import Path
 
 from tallynet.protocol.interface import WriteBatch
@@ -13,9 +14,15 @@ from tallynet.runtime.database import (
     Owner,
     StorageUnavailableError,
     build_database_image,
+    connect_database,
     translate_errors,
 )
-from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
+from tallynet.runtime.files import (
+    PRIVATE_DIRECTORY_MODE,
+    stage_directory,
+    sync_directory,
+    write_new_file,
+)
 from tallynet.runtime.logs import log_warning
 from tallynet.runtime.salvage import salvage_database
 from tallynet.runtime.storage import Storage, list_database_files
@@ -59,6 +66,28 @@ def open_storage(state_path: Path, owner: Owner, commit_count: int = 0) -> Stora
         return Storage(path, owner, commit_count)
 
 
+def archive_database(state_path: Path) -> None:
+    """Copy the database to a new directory damaged-N.
+
+    SQLite makes the copy, since closing another descriptor of the file would release its locks.
+    """
+    path = state_path / DATABASE_NAME
+    with translate_errors(path), stage_directory(_find_archive_path(state_path)) as staging_path:
+        write_new_file(staging_path / DATABASE_NAME, b"")
+        with (
+            contextlib.closing(connect_database(path, is_writable=False)) as source,
+            contextlib.closing(sqlite3.connect(staging_path / DATABASE_NAME)) as target,
+        ):
+            source.backup(target)
+
+
+def _find_archive_path(state_path: Path) -> Path:
+    names = os.listdir(state_path)
+    return state_path / next(
+        name for n in itertools.count(1) if (name := f"damaged-{n}") not in names
+    )
+
+
 def _read_files(path: Path) -> None:
     """Raise the `OSError` that SQLite would report as corruption."""
     for file_path in list_database_files(path):
@@ -89,8 +118,7 @@ def _install_replacement(state_path: Path, reason: str, lost_row_count: int | No
     path, names = state_path / DATABASE_NAME, os.listdir(state_path)
     old_paths = [file for file in list_database_files(path) if file.name in names]
     if {DATABASE_NAME, f"{DATABASE_NAME}-wal", _QUARANTINE_NAME}.intersection(names):
-        name = next(name for n in itertools.count(1) if (name := f"damaged-{n}") not in names)
-        destination = state_path / name
+        destination = _find_archive_path(state_path)
         log_warning(
             "database_damaged", reason=reason, moved_to=str(destination), lost_rows=lost_row_count
         )

@@ -6,7 +6,7 @@ from tallynet.protocol.environment.environment import Identity
 from tallynet.protocol.interface import Table
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Decision
 
-_HEIGHT_TABLES = (
+HEIGHT_TABLES = (
     Table.ACCEPTOR,
     Table.FRAGMENT,
     Table.CLOSED_SET,
@@ -37,5 +37,5 @@ def discard_abandoned_rows(
 def _discard_rows(disk: Disk, history: History, first_height: int, first_round: int) -> None:
     disk.discard_rows(Table.DECISION, history.height)
     disk.discard_rows(Table.VOTE, first_round)
-    for table in _HEIGHT_TABLES:
+    for table in HEIGHT_TABLES:
         disk.discard_rows(table, first_height)
