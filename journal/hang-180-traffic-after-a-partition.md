@@ -12,7 +12,7 @@ Earlier fixes had added all four causes. Their tests and the simulator's seeds h
 
 | cause | fix |
 | --- | --- |
-| The timeout of a dispersal ran while its cell had no quorum. At the heal, voters took their delegate or themselves for failed, and uploaded to the leader ([hang-4](hang-4-partial-links-stall-round.md)). One leader dispersed 38 votes. | The timeout counts from the first of a series of requests by a leader. A cell without a quorum sends none. |
+| The timeout of a dispersal ran while its cell had no quorum. At the heal, voters took their delegate or themselves for failed, and uploaded to the leader ([hang-4](hang-4-partial-links-stall-round.md)). One leader dispersed 38 votes. | At most 8 s count between two requests of a leader. A cell without a quorum sends none. |
 | After a round with absent holders, each holder polled every server that recreated a fragment of its cell. | It polls 12, or one more than may lack their share, so the status cannot change before one of them confirms. |
 | Each answer listed the confirmations of the whole fleet. | A server keeps only those of its own cells. |
 | A stalled repair rebuilt every vote of its transfer, only to learn whether one is lost. | It rebuilds one at a time until a loss is proven. |
@@ -27,13 +27,15 @@ In the simulated round, labels came this long after the heal:
 | with all four | 11 | 14 V | 42 V |
 | and with [hang-181](hang-181-backoff-after-a-partition.md) | 7 | 14 V | 42 V |
 
-## Wrong guess
+## Failed attempt, and a wrong guess
+
+The first fix restarted the timeout after 12 s without a request. In seed 12003, a voter with a fast clock then never left its failed delegate.
 
 The route search of [vote-101](vote-101-running-holder-counts-as-unreachable.md) floods the fleet, and had never run at this size. But no attempt was aborted, so it did not run.
 
 ## Cost
 
-A voter leaves a failed delegate a few seconds later, since a leader asks only after its receipt timeout. In a large cell, `first_missing_round` can become null some seconds later.
+A voter leaves a failed delegate later if requests are lost. In a large cell, `first_missing_round` can become null some seconds later.
 
 ## Tests
 

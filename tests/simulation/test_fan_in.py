@@ -8,6 +8,7 @@ from tallynet.protocol.messages.dispersal import Upload
 from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
 from tallynet.protocol.messages.tallying import FragmentsRequest
 from tallynet.protocol.roles.maintenance.repair import Repair
+from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tests.simulation.support import (
@@ -19,6 +20,7 @@ from tests.simulation.support import (
     start_peers,
     submit_votes,
 )
+from tests.simulation.test_connected_quorum import cut_links
 
 
 def record_messages(simulation, message_type):
@@ -86,3 +88,21 @@ def test_stalled_repair_rebuilds_one_vote_at_a_time():
         assert len({request.voter for _, _, request in requests}) == 1
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     check_margins(simulation)
+
+
+def test_voter_falls_back_although_the_requests_of_its_leader_are_rare(monkeypatch):
+    handle_request, next_times = Uploader.handle_dispersal_request, {}
+
+    def drop_frequent_requests(uploader, leader, request):
+        if uploader._clock.now >= next_times.get(uploader, uploader._clock.now):
+            next_times[uploader] = uploader._clock.now + 30
+            handle_request(uploader, leader, request)
+
+    monkeypatch.setattr(Uploader, "handle_dispersal_request", drop_frequent_requests)
+    simulation = start_network(10, FIXED_RATES)
+    status = get_status(simulation, 0)
+    voter, *others = set(range(10)) - {status.cell_leader, status.proposer}
+    cut_links(simulation, [voter], others)
+    submit_votes(simulation, [voter])
+    simulation.wait_for_answers(2 * TIMEOUT_SECONDS)
+    assert get_status(simulation, voter).vote == "admitted"

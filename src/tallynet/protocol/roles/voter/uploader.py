@@ -58,8 +58,7 @@ class Uploader:
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
         self._arrival_time = math.inf  # of that upload, at the latest
-        # Of the first and the last `DispersalRequest` of the current series.
-        self._first_request_time = self._last_request_time = -math.inf
+        self._request_time = -math.inf  # of the last `DispersalRequest`
         self._full_upload_delegate: int | None = None  # of the last upload, unless that was a delta
         self._failed_delegates: set[int] = set()  # reachable, but cut off from other holders
         # After a failed delegate: the leader, which reaches each holder that its admission needs.
@@ -127,9 +126,7 @@ class Uploader:
         """Pass the request on. It follows the upload on one connection, so it cannot overtake."""
         self._detector.adopt_suspicions(request.unreachable)
         self._awaited_holders = list(request.placements.values())
-        if self._clock.now > self._last_request_time + self._timing.max_request_gap_seconds:
-            self._first_request_time = self._clock.now
-        self._last_request_time = self._clock.now
+        self._exclude_request_gap()
         if (delegate := self._delegate) is None:
             return
         if delegate != leader and self._has_delegate_failed(delegate, request):
@@ -148,11 +145,14 @@ class Uploader:
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
 
-    def _has_delegate_failed(self, delegate: int, request: DispersalRequest) -> bool:
-        """Return whether a leader that reaches most holders has long missed the vote.
+    def _exclude_request_gap(self) -> None:
+        """A cell without a quorum sends no requests, and that time is no fault of the delegate."""
+        gap = self._clock.now - max(self._arrival_time, self._request_time)
+        self._arrival_time += max(0.0, gap - self._timing.max_retry_delay_seconds)
+        self._request_time = self._clock.now
 
-        A cell without a quorum sends no requests, and that time is no fault of the delegate.
-        """
+    def _has_delegate_failed(self, delegate: int, request: DispersalRequest) -> bool:
+        """Return whether a leader that reaches most holders has long missed the vote."""
         is_leader_connected = 2 * len(request.unreachable) < len(self._cell.holders)
         timeout = self._timing.delegate_timeout_seconds  # it may only be overloaded
         if delegate == self._index:
@@ -160,8 +160,7 @@ class Uploader:
             timeout = self._timing.takeover_delay_seconds if missed else math.inf
         elif delegate in request.unreachable:
             timeout = self._timing.takeover_delay_seconds
-        start_time = max(self._arrival_time, self._first_request_time)
-        return is_leader_connected and self._clock.now >= start_time + timeout
+        return is_leader_connected and self._clock.now >= self._arrival_time + timeout
 
     def _probe_standby(self, is_small: bool) -> None:
         """Call it before the upload, behind which the probe would wait."""
