@@ -46,6 +46,8 @@ def test_recovery_continues_after_the_last_intact_labels(
     network.stop_peers(range(3))
     lose_labels(network, survivors, lost_round)
     assert "stop this peer and run" in network.recover(0, exit_code=1)
+    output = network.recover(0, "--after-round=3", "--timeout=0.1", exit_code=1)
+    assert "stop this peer and run" in output
     network.stop_peers(survivors)
 
     confirmation = f"--after-round={lost_round - 1}"
@@ -113,3 +115,9 @@ def test_recovery_names_the_decisions_after_a_gap(create_network):
     damage_row(network.get_path(0) / "state", Key(Table.DECISION, 3))
     network.start_peers([0], is_ready=False)
     assert "up to 3 later rounds" in network.recover(0, exit_code=1)
+
+    network.stop_peers([0])
+    lose_labels(network, [0], 1)
+    network.stop_peers([0])
+    output = network.recover(0, exit_code=1)
+    assert "up to 3 later rounds" in output and output.endswith("--after-round 0")

@@ -7,7 +7,11 @@ import click
 from tallynet.cli.options import EXISTING_DIRECTORY, SECONDS
 from tallynet.cli.signing import wait_for_status
 from tallynet.client import Client
-from tallynet.cluster.damaged_peers import read_last_stored_height, rewind_stopped_peer
+from tallynet.cluster.damaged_peers import (
+    describe_gap,
+    read_last_stored_height,
+    rewind_stopped_peer,
+)
 from tallynet.cluster.recovery import (
     has_recovery_decision,
     record_applied_removals,
@@ -17,7 +21,7 @@ from tallynet.cluster.recovery import (
 )
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
-from tallynet.formatting import format_count, format_peers
+from tallynet.formatting import format_peers
 from tallynet.protocol.diagnosis import MISSING_LABELS_REASON
 from tallynet.protocol.interface import Status
 
@@ -73,7 +77,7 @@ def recover_without_quorum(
             f"nothing was changed. The last final round of this peer is {last_round}."
             f"{_describe_unconfirmed_round(first_status)} If a stopped "
             "peer or a lost disk had later ones, a recovery decides them again, with other labels. "
-            f"{_describe_gap(first_status.undecided_height, stored_height)}"
+            f"{describe_gap(first_status.undecided_height, stored_height)}"
             f"It aborts the open attempt of round {open_round}, and gives up the votes, labels "
             "and tallies that no remaining peer has. It applies the key orders of the ledger, and "
             "repeats the removals that the ledger has seen in a decision; other changes of keys "
@@ -113,17 +117,6 @@ def _describe_unconfirmed_round(status: Status) -> str:
     if not status.unconfirmed_decision_count:
         return ""
     return f" Round {status.last_final_round + 1} keeps its result, which awaits confirmations."
-
-
-def _describe_gap(undecided_height: int, stored_height: int) -> str:
-    if stored_height < undecided_height:
-        return ""
-    rounds = format_count(stored_height - undecided_height + 1, "later round")
-    return (
-        f"This peer had decided up to {rounds}, and cannot use them, since its database lacks the "
-        f"decision of height {undecided_height}, as after damage or a backup of a running peer. "
-        "A recovery deletes them; to keep them, start a peer or restore a backup that has them. "
-    )
 
 
 def _record_lost_peers(directory: Path, lost_peers: set[int]) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from tallynet.cluster.signer import sign_as_operator
 from tallynet.errors import OperatorError
+from tallynet.formatting import format_count
 from tallynet.protocol.records.recovery_order import RecoveryOrder
 from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
 from tallynet.runtime.database import DATABASE_NAME, DatabaseDamagedError
@@ -24,6 +25,17 @@ def read_last_stored_height(peer_path: Path) -> int:
     with contextlib.suppress(OSError), path.open("rb") as file:
         return read_commit_record(file.fileno()).decided_height
     return 0
+
+
+def describe_gap(undecided_height: int, stored_height: int) -> str:
+    if stored_height < undecided_height:
+        return ""
+    rounds = format_count(stored_height - undecided_height + 1, "later round")
+    return (
+        f"This peer had decided up to {rounds}, and cannot use them, since its database lacks the "
+        f"decision of height {undecided_height}, as after damage or a backup of a running peer. "
+        "This command deletes them; to keep them, start a peer or restore a backup with them. "
+    )
 
 
 def rewind_stopped_peer(directory: Path, peer_path: Path, after_round: int | None) -> bool:
@@ -50,12 +62,13 @@ def rewind_stopped_peer(directory: Path, peer_path: Path, after_round: int | Non
                 f"the database is damaged: {error}. Start the peer, which repairs it"
             ) from error
     if plan is not None and (kept_round := plan.last_kept_round) != after_round:
+        gap = describe_gap(plan.undecided_height, read_last_stored_height(peer_path))
         raise OperatorError(
             f"nothing was changed. This stopped peer has decided round {plan.last_decided_round}, "
             f"but can decode no labels after round {kept_round}. While it runs, it fetches them "
             "from any peer that has them. If none has, it can discard the later rounds, with "
             "their records, votes, tallies and changes of keys and members, and then counts as "
-            "wiped. A recovery decides those rounds again, with other labels. To discard them, "
-            f"use --after-round {kept_round}"
+            f"wiped. A recovery decides those rounds again, with other labels. {gap}"
+            f"To discard them, use --after-round {kept_round}"
         )
     return plan is not None

@@ -322,7 +322,7 @@ class Peer:
         """Return what keeps the verified order from taking effect at this height, if anything."""
         self._clock.advance_time(now)
         if self._attempt is None:
-            return "this peer is not registered, or lacks the labels of its last final round"
+            return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them
             return (
                 f"another chain of decisions runs on {format_peers(servers)}. To follow it, stop "

@@ -19,6 +19,7 @@ from tallynet.protocol.records.serialization import encode_value
 class RewindPlan:
     last_kept_round: int  # the last one whose labels can be decoded, or 0
     last_decided_round: int
+    undecided_height: int  # before the rewind
     batch: WriteBatch
 
 
@@ -38,4 +39,4 @@ def plan_rewind(history: History, labels: LabelStore) -> RewindPlan | None:
         Table.VOTE: round_number + 2,
     }
     batch = WriteBatch({WIPED_HEIGHT_KEY: encode_value(UNBOUNDED_HEIGHT)}, {}, discards)
-    return RewindPlan(round_number, history.last_final_round, batch)
+    return RewindPlan(round_number, history.last_final_round, history.height, batch)
