@@ -3,6 +3,8 @@
 import asyncio
 from http.client import HTTPResponse
 
+import pytest
+
 from tallynet.runtime.api import connection
 from tests.cluster.support import wait_until
 from tests.runtime.processes import format_request, run_round
@@ -88,3 +90,52 @@ async def test_concurrent_waits_do_not_shorten_the_stall_timeout(monkeypatch):
     group.record_progress(object(), bytes(2**20))
     await asyncio.gather(*map(group.wait_for_capacity, [connection.MAX_TRANSFER_BYTES] * 10))
     assert round(max(sleep_seconds.values())) == connection.STALL_TIMEOUT_SECONDS
+
+
+async def run_event_loop(iteration_count):
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+
+
+@pytest.fixture
+def group(monkeypatch):
+    """A `ConnectionGroup` that polls once per iteration of the event loop."""
+    monkeypatch.setattr(asyncio, "sleep", lambda _, sleep=asyncio.sleep: sleep(0))
+    monkeypatch.setattr(connection, "MAX_TRANSFER_BYTES", 3 * 2**20)
+    return connection.ConnectionGroup()
+
+
+@pytest.mark.parametrize(("overtaking_bytes", "byte_count"), [(2**20, 2**20), (2**21, 0)])
+@run_async
+async def test_later_reads_must_fit_beside_the_oldest_wait(group, overtaking_bytes, byte_count):
+    """api-210. With `byte_count` 0, all readers share one body."""
+    group.record_progress("first", body := bytes(2**21))
+    oldest_wait = asyncio.create_task(group.wait_for_capacity(2**21))
+    second_wait = asyncio.create_task(group.wait_for_capacity(byte_count))
+    await run_event_loop(5)
+    assert second_wait.done()
+    group.record_progress("second", body[:overtaking_bytes])
+    group.release_body("first")
+    await group.wait_for_capacity(byte_count)
+    assert oldest_wait.done()
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+@run_async
+async def test_reservation_lasts_until_its_release_or_timeout(group, is_released):
+    async def reserve_capacity():
+        await group.wait_for_capacity(2**21)
+        if is_released:
+            group.release_reservation()
+        await asyncio.Event().wait()
+
+    group.record_progress("first", bytes(2**21))
+    owner = asyncio.create_task(reserve_capacity())
+    later_wait = asyncio.create_task(group.wait_for_capacity(2**21))
+    await run_event_loop(5)
+    group.release_body("first")
+    await run_event_loop(5)
+    assert later_wait.done() == is_released
+    await run_event_loop(1_000)
+    assert later_wait.done()
+    owner.cancel()

@@ -6,7 +6,7 @@ import socket
 import traceback
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 import h11
 
@@ -24,6 +24,7 @@ MAX_HEADER_BYTES = 65_536
 # Above this sum of the large bodies in one direction, the longest stalled clients are disconnected.
 MAX_TRANSFER_BYTES = 128 * 2**20
 STALL_TIMEOUT_SECONDS = 5.0
+RESERVATION_TIMEOUT_SECONDS = 20.0  # after its last wait, since a second fetch may never end
 _POLL_SECONDS = 0.05
 IDLE_TIMEOUT_SECONDS = 3_600
 _CHUNK_BYTES = 256 * 2**10
@@ -35,6 +36,12 @@ Handler = Callable[[Request], Awaitable[Response]]
 _Buffer = bytes | bytearray | memoryview
 
 
+class _Reservation(NamedTuple):
+    start_poll: int
+    last_poll: int
+    byte_count: int
+
+
 class ConnectionGroup:
     """The connections of one server, and the memory that their clients hold."""
 
@@ -43,27 +50,63 @@ class ConnectionGroup:
         self._bodies: dict[Connection, _Buffer] = {}  # in the order of their latest progress
         self._poll_count = 0  # the clock of stalls, which a blocked event loop does not advance
         self._progress_polls: dict[Connection, int] = {}
+        self._start_polls: dict[Connection, int] = {}
+        self._reservations: dict[asyncio.Task[Any] | None, _Reservation] = {}  # oldest first
 
     async def wait_for_capacity(self, byte_count: int) -> None:
-        """Wait until a response of `byte_count` bytes would disconnect only stalled clients."""
-        while True:
-            first_poll = self._poll_count - STALL_TIMEOUT_SECONDS / _POLL_SECONDS
-            sizes = {
-                id(body): len(body)
-                for connection, body in self._bodies.items()
-                if self._progress_polls[connection] > first_poll and not _is_upload(body)
-            }
-            if not sizes or sum(sizes.values()) + byte_count <= MAX_TRANSFER_BYTES:
-                return
+        """Wait until a response of `byte_count` bytes would disconnect only stalled clients.
+
+        A wait reserves them until `release_reservation`. `byte_count` is 0 for a shared body.
+        """
+        task = asyncio.current_task()
+        while not self._has_capacity(byte_count):
+            previous = self._reservations.get(task)
+            start_poll = previous.start_poll if previous else self._poll_count
+            self._reservations[task] = _Reservation(start_poll, self._poll_count, byte_count)
             next_poll = self._poll_count + 1  # concurrent waits advance the clock only once
             await asyncio.sleep(_POLL_SECONDS)
             self._poll_count = max(self._poll_count, next_poll)
+
+    def release_reservation(self) -> None:
+        self._reservations.pop(asyncio.current_task(), None)
+
+    def _has_capacity(self, byte_count: int) -> bool:
+        """The responses that overtake the oldest reservation must fit beside it."""
+        if reservation := self._find_earlier_reservation():
+            overtaking_bytes = self._count_active_bytes(reservation.start_poll + 1) + byte_count
+            if overtaking_bytes + reservation.byte_count > MAX_TRANSFER_BYTES:
+                return False
+        active_bytes = self._count_active_bytes()
+        return not (active_bytes and byte_count) or active_bytes + byte_count <= MAX_TRANSFER_BYTES
+
+    def _find_earlier_reservation(self) -> _Reservation | None:
+        """Return the oldest unexpired reservation, unless it is that of the current task."""
+        first_poll = self._poll_count - RESERVATION_TIMEOUT_SECONDS / _POLL_SECONDS
+        for task, reservation in self._reservations.items():
+            if task is asyncio.current_task():
+                break
+            if task and not task.done() and reservation.last_poll > first_poll:
+                return reservation
+        return None
+
+    def _count_active_bytes(self, minimum_start_poll: int = 0) -> int:
+        """Return the size of the distinct responses whose clients have not stalled."""
+        first_poll = self._poll_count - STALL_TIMEOUT_SECONDS / _POLL_SECONDS
+        sizes = {
+            id(body): len(body)
+            for connection, body in self._bodies.items()
+            if self._progress_polls[connection] > first_poll and not _is_upload(body)
+            if self._start_polls[connection] >= minimum_start_poll
+        }
+        return sum(sizes.values())
 
     def record_progress(self, connection: "Connection", body: _Buffer) -> None:
         """A body that several connections send counts once."""
         if len(body) <= MAX_SMALL_BODY_BYTES:
             return
+        start_poll = self._start_polls.get(connection, self._poll_count)
         self.release_body(connection)
+        self._start_polls[connection] = start_poll
         self._bodies[connection], self._progress_polls[connection] = body, self._poll_count
         sizes: dict[int, int] = {}
         total_bytes = 0
@@ -81,6 +124,7 @@ class ConnectionGroup:
     def release_body(self, connection: "Connection") -> None:
         self._bodies.pop(connection, None)
         self._progress_polls.pop(connection, None)
+        self._start_polls.pop(connection, None)
 
 
 def _is_upload(body: _Buffer) -> bool:
@@ -174,6 +218,8 @@ class Connection(asyncio.Protocol):
             response = error.build_response()
         except h11.RemoteProtocolError as error:
             response = _build_protocol_error(error).build_response()
+        finally:
+            self._group.release_reservation()
         self._skip_received_body()
         await self._send_response(response, has_body=head is None or head.method != b"HEAD")
         return self._http.our_state is h11.DONE

@@ -38,6 +38,8 @@ class NpzEncoder:
                 await wait_for_capacity(byte_count)
                 body = await run_in_thread(lambda: _encode_npz(self._class_count, tally))
                 self._bodies[key] = body
+            else:
+                await wait_for_capacity(0)  # each further reader keeps the body in transfer longer
         return body
 
 
