@@ -53,3 +53,21 @@ def test_extra_state_is_part_of_the_architecture_and_earlier_digests_match():
     assert task.has_digest(earlier_task.compute_digest())
     plain_architecture = adapter.describe_module(torch.nn.Linear(3, 3))
     assert b"extra_state" not in msgspec.msgpack.encode(plain_architecture)
+
+
+def test_rows_keep_their_parameters_in_a_wrapped_module():
+    """learn-214"""
+    learner = create_learner(module := torch.nn.Linear(3, 3))
+    learner.module = torch.nn.Sequential(module)
+    learner.set_rows(np.arange(2), np.ones_like(learner.get_rows(np.arange(2))))
+    assert (module.weight == 1).all()
+
+
+@pytest.mark.parametrize("is_module_training", [False, True])
+def test_layer_without_parameters_is_frozen_only_by_its_own_mode(is_module_training):
+    """learn-214"""
+    layer = torch.nn.BatchNorm1d(3, affine=False)
+    module = torch.nn.Sequential(layer, torch.nn.Linear(3, 3)).train(is_module_training)
+    layer.eval()
+    create_learner(module)
+    assert layer.running_mean.any() != is_module_training

@@ -100,3 +100,29 @@ def test_sparse_buffer_is_refused_by_name():
     for function in (create_learner, adapter.describe_module):
         with pytest.raises(ValueError, match=r"matrix has layout torch\.sparse_coo"):
             function(module)
+
+
+def test_dtype_check_covers_every_probe():
+    """learn-210: `x - 128` wraps around only in the last probe."""
+    probes = np.full((100, 3), 200, np.uint8)
+    probes[-1] = 0
+    module, features = torch.nn.Linear(3, 3), 255 * ROWS.astype("f4")
+    torch.nn.init.eye_(module.weight)
+    module.register_forward_pre_hook(lambda _, inputs: (inputs[0] - 128) / 128)
+    options = {"task": Task(probes, class_names=range(3)), "evidence_radius": math.inf}
+    with pytest.raises(ValueError, match=r"other logits .* call float\(\)"):
+        adapter.TorchLearner(module, features, range(3), **options)
+    module.register_forward_pre_hook(lambda _, inputs: inputs[0].float(), prepend=True)
+    learner = adapter.TorchLearner(module, features, range(3), **options)
+    assert learner.predict_vote(features.astype("u1")).tolist() == [0, 1, 2]
+
+
+def test_non_persistent_sparse_buffer_is_accepted_and_hashed():
+    """learn-214"""
+    module, digests = torch.nn.Linear(3, 3), set()
+    for matrix in (torch.eye(3), 2 * torch.eye(3), torch.eye(3).flip(0)):
+        module.register_buffer("matrix", matrix.to_sparse(), persistent=False)
+        learner = create_learner(module)
+        learner.set_state(learner.get_state())
+        digests.add(learner.describe_architecture().structure_digest)
+    assert len(digests) == 3

@@ -31,3 +31,20 @@ def test_other_errors_are_raised_despite_a_rare_class():
     learner = SklearnLearner(GaussianNB(), PROBES, CLASSES, task=TASK)
     with pytest.raises(ValueError, match="NaN"):
         learner.distill_labels(np.array([[0, 0], [np.nan, 0]]), np.array([3, 0]))
+
+
+def test_rare_private_class_is_never_omitted():
+    """learn-211"""
+    private_rows = np.array([[-50.0, -50.0], [-51.0, -50.0]])
+    estimator = CalibratedClassifierCV(GaussianNB(), cv=5)
+    learner = SklearnLearner(estimator, private_rows, [3, 3], task=TASK)
+    learner.distill_labels(PROBES, CLASSES)
+    assert learner.predict_vote(private_rows).tolist() == [3, 3]
+    learner.distill_labels(np.r_[PROBES, PROBES[::3] - 50], np.r_[CLASSES, [3] * 40])
+    assert learner.predict_vote(private_rows).tolist() == [3, 3]
+    np.testing.assert_array_equal(learner.predict_classes(PROBES), CLASSES)
+
+
+def test_constructor_raises_if_the_estimator_refuses_a_private_class():
+    with pytest.raises(ValueError, match="only 1 sample"):
+        SklearnLearner(QuadraticDiscriminantAnalysis(), PROBES, np.r_[3, CLASSES[1:]], task=TASK)

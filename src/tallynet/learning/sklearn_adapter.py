@@ -62,28 +62,35 @@ class SklearnLearner(FeatureLearner):
         try:
             self._fit_estimator(features, targets)
         except ValueError as error:
-            for is_omitted in self._iterate_rare_masks(targets, features[0].size):
-                with contextlib.suppress(ValueError):
-                    self._fit_estimator(features[~is_omitted], targets[~is_omitted])
-                    _logger.warning(
-                        "the fit omits %d rows of rare classes, because the estimator raised: %s",
-                        is_omitted.sum(),
-                        error,
-                    )
-                    return
-            raise
+            if (is_omitted := self._fit_without_rare_classes(features, targets)) is None:
+                raise
+            omitted_rows = f"{is_omitted.sum()} rows of rare classes"
+            # Such a fit would vote other classes on the probes near the omitted private rows.
+            if np.isin(targets[is_omitted], self._targets).any():
+                self._fit_estimator(self._features, self._targets)
+                omitted_rows = "all labels, since a private class has too few rows"
+            _logger.warning("the fit omits %s; the estimator raised: %s", omitted_rows, error)
+
+    def _fit_without_rare_classes(self, features: Array, targets: Array) -> Array | None:
+        """Return the mask of the omitted rows, or None if every fit raises `ValueError`."""
+        for is_omitted in self._iterate_rare_masks(targets, features[0].size):
+            with contextlib.suppress(ValueError):
+                self._fit_estimator(features[~is_omitted], targets[~is_omitted])
+                return is_omitted
+        return None
 
     def _iterate_rare_masks(self, targets: Array, column_count: int) -> Iterator[Array]:
-        """Yield growing masks of the rows of rare classes, each with a minority of `targets`."""
+        """Yield masks of rare classes, each a minority of `targets`; private classes come last."""
         row_counts = np.bincount(targets)[targets]
         is_rare = row_counts <= max(RARE_CLASS_ROW_COUNT, column_count)
-        if len(private_classes := np.unique(self._targets)) > 1:
-            is_rare &= ~np.isin(targets, private_classes)  # the constructor must fit these
+        is_optional = is_rare & ~np.isin(targets, self._targets)
         maximum_count = 0
-        while len(remaining_counts := row_counts[is_rare & (row_counts > maximum_count)]):
+        while len(remaining_counts := row_counts[is_optional & (row_counts > maximum_count)]):
             maximum_count = 2 * remaining_counts.min() - 1
-            if (mask := is_rare & (row_counts <= maximum_count)).mean() < 0.5:
+            if (mask := is_optional & (row_counts <= maximum_count)).mean() < 0.5:
                 yield mask
+        if is_optional.mean() < is_rare.mean() < 0.5:
+            yield is_rare
 
     def _fit_estimator(self, features: Array, targets: Array) -> None:
         template = DummyClassifier() if len(np.unique(targets)) == 1 else self._template

@@ -31,8 +31,10 @@ def describe_module(module: torch.nn.Module, row_width: int = DEFAULT_ROW_WIDTH)
 
     Each trainable parameter is flattened and cut into rows, the last one padded with zeros.
     """
+    for name, value in module.state_dict().items():
+        if isinstance(value, torch.Tensor):
+            _check_dense_tensor(name, value)
     for name, value in (*module.named_parameters(), *module.named_buffers()):
-        _check_dense_tensor(name, value)
         if torch.nn.parameter.is_lazy(value):
             raise ValueError(
                 f"{name} of a lazy layer is uninitialized; call module on a batch of features first"
@@ -93,7 +95,12 @@ def _hash_extra_state(module: torch.nn.Module) -> str:
 
 
 def _serialize_tensor(tensor: torch.Tensor) -> bytes:
-    array = _convert_tensor(tensor.detach())
+    """A non-persistent buffer may be sparse or quantized."""
+    if tensor.layout != torch.strided:
+        entries = tensor.to_sparse().coalesce()
+        parts = (torch.tensor(tensor.shape), entries.indices(), entries.values())
+        return b"".join(map(_serialize_tensor, parts))
+    array = _convert_tensor(tensor.dequantize() if tensor.is_quantized else tensor.detach())
     dtype = np.dtype("f4") if array.dtype.kind == "f" else array.dtype
     return str(array.shape).encode() + array.astype(dtype.newbyteorder("<")).tobytes()
 
@@ -138,8 +145,8 @@ class TorchLearner(FeatureLearner):
                     f"state_dict entry {name} has type {type(value).__name__}; expected a tensor, "
                     "also from get_extra_state, since a checkpoint stores only arrays"
                 )
-            _check_dense_tensor(name, value)
         self.module = module
+        self._unwrapped_module = module  # a wrapper in `self.module` prefixes the parameter names
         self._create_optimizer = create_optimizer
         self._epoch_count = epoch_count
         self._batch_size = batch_size
@@ -189,7 +196,9 @@ class TorchLearner(FeatureLearner):
                 values = values[size + -size % row_width :]
 
     def _list_merged_parameters(self) -> list[torch.nn.Parameter]:
-        parameters = dict(self.module.named_parameters())
+        is_wrapped = self._unwrapped_module in self.module.modules()
+        module = self._unwrapped_module if is_wrapped else self.module
+        parameters = dict(module.named_parameters())
         return [parameters[name] for name in self._merged_names]
 
     def _read_merged_rows(self) -> Array:
@@ -203,23 +212,28 @@ class TorchLearner(FeatureLearner):
         try:
             for part in parts:
                 if part.dtype.kind != "f" and part.dtype != common_dtype:
-                    self._check_conversion(part[: self._batch_size], common_dtype)
+                    self._check_conversion(part, common_dtype)
         except ValueError as error:
             raise ValueError(
                 f"the task's probes have dtype {task.probe_pool.dtype}, and features "
                 f"{self._features.dtype}; {error}"
             ) from error
 
-    def _check_conversion(self, batch: Array, dtype: np.dtype[np.generic]) -> None:
-        expected, actual = (
-            self._evaluate_batch(self._convert_features(rows)).float()
-            for rows in (batch, batch.astype(dtype))
-        )
-        if not torch.allclose(actual, expected, rtol=0.01, atol=0.001, equal_nan=True):
-            raise ValueError(
-                f"the module returns other logits for equal values of dtype {batch.dtype} and "
-                f"{dtype}, so give features the dtype and the scale of the probes"
+    def _check_conversion(self, rows: Array, dtype: np.dtype[np.generic]) -> None:
+        original, promoted = map(self._convert_features, (rows, rows.astype(dtype)))
+        if original.dtype == promoted.dtype:
+            return
+        for start in range(0, len(rows), self._batch_size):
+            expected, actual = (
+                self._evaluate_batch(inputs[start : start + self._batch_size]).float()
+                for inputs in (original, promoted)
             )
+            if not torch.allclose(actual, expected, rtol=0.01, atol=0.001, equal_nan=True):
+                raise ValueError(
+                    f"the module returns other logits for equal values of dtype {rows.dtype} and "
+                    f"{dtype}. If features and probes have the same scale, call float() on the "
+                    "input of forward; otherwise give features the probes' dtype and scale"
+                )
 
     def _convert_features(self, features: Array) -> torch.Tensor:
         """Give floats the module's dtype. Integers keep theirs, unless the module refuses it."""
@@ -247,7 +261,9 @@ class TorchLearner(FeatureLearner):
         """A frozen layer that was in evaluation mode at construction keeps its buffers."""
         self.module.train()
         for layer in self._eval_layers:
-            if {parameter.requires_grad for parameter in layer.parameters()} == {False}:
+            flags = {parameter.requires_grad for parameter in layer.parameters()}
+            # After `module.eval()`, the mode of a layer without parameters does not mark it frozen.
+            if flags == {False} or not (flags or self._unwrapped_module in self._eval_layers):
                 for sublayer in layer.modules():
                     if sublayer in self._eval_layers and list(sublayer.buffers(recurse=False)):
                         sublayer.training = False

@@ -224,18 +224,38 @@ def test_moved_message_may_fill_the_held_out_text(tmp_path, task, new_text):
     assert count_held_out_words_after_edit(tmp_path, task, lines, edited) == len(new_text.split())
 
 
-@pytest.mark.parametrize(("line_count", "expected_round"), [(80, 1), (300, 0)])
-def test_only_a_short_text_takes_a_model_without_a_comparison(
-    tmp_path, task, line_count, expected_round
+@pytest.mark.parametrize("line_count", [80, 300])
+def test_keyboard_without_held_out_text_uses_new_labels_and_keeps_its_offsets(
+    tmp_path, task, line_count
 ):
+    """learn-212"""
     lines = generate_independent_words(1, line_count).splitlines(True)
     keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
     keyboard.create_vote(None)
+    learn_empty_round(keyboard, 1)
+    expected_offsets = keyboard.get_state()["model0.offsets"]
+    assert expected_offsets.any() == (line_count == 300)
     path.write_text("".join(lines[::-1]))
     (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    learn_empty_round(restarted, 1)
-    assert restarted.compare_models().model.word_count == 0
-    assert restarted.label_round == expected_round
+    for round_number in (2, 3):
+        learn_empty_round(restarted, round_number)
+        assert restarted.compare_models().model.word_count == 0
+        assert restarted.label_round == round_number
+        np.testing.assert_array_equal(restarted.get_state()["model0.offsets"], expected_offsets)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learn-213")
+def test_keyboard_rejects_worse_labels_after_a_reordering(tmp_path):
+    task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
+    texts = [generate_text(9, 300, grammar_seed=1), *(generate_text(i, 120) for i in range(6))]
+    keyboards = create_keyboards(tmp_path, task, texts)
+    keyboards[0].create_vote(None)
+    path = write_file(tmp_path, "reversed.txt", "\n".join(texts[0].splitlines()[::-1]))
+    (restarted := Keyboard(task, path)).set_state(keyboards[0].get_state())
+    run_rounds([restarted, *keyboards[1:]], 1)
+    test_path = write_file(tmp_path, "test.txt", generate_text(10, 300, grammar_seed=1))
+    baseline, model = restarted.compare_models(test_path)
+    assert model.perplexity <= baseline.perplexity
 
 
 def test_offsets_are_not_fitted_to_the_words_on_which_they_are_judged(tmp_path, task, monkeypatch):

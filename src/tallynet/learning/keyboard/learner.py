@@ -153,7 +153,7 @@ class Keyboard:
         (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
         is_long = len(self._text.whole.tokens) >= MINIMUM_HELD_OUT_TEXT_COUNT
         if is_long and not len(self._text.held_out):  # an edit has left voted text at its end
-            best = current
+            best = best._replace(offsets=stored.offsets)  # a fit without text resets them to 0
         earlier_models = self._models[1:] if best is current else [stored]
         self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
