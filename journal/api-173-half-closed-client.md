@@ -7,4 +7,4 @@
   To keep serving would hold a descriptor for each abandoned wait for up to 7 days, and keep its tally fetch running. An interim 1xx response as a probe
   breaks clients: Python's `http.client` takes any but 100 as final, and 100 was not requested. A grace period would only move the failure to longer waits.
   Nothing is lost or wrong: no acknowledgement is sent, and a repeated request gets the answer. The manual now says that a half-close is a close.
-- **Test:** None, since the behaviour is unchanged.
+- **Test:** `tests/runtime/test_half_close.py` checks the documented behaviour, which is unchanged.

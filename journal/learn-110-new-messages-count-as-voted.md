@@ -7,10 +7,10 @@
   marked all text before it as voted.
 - **Fix:** That needs a likelihood ratio of 10,000 in place of 100. A weaker match removes only its own message from the held-out text, unless the training
   text has that checksum too. This also recognizes a single moved message after many deletions.
-  A text of 1,000 words or more that still has no held-out part, as after a reordering, keeps its current model.
+  A text of 1,000 words or more that still has no held-out part, as after a reordering, kept its current model; [learn-212](learn-212-keyboard-stopped-learning.md) undid that.
 - **Result:** In 420 votes on such windows, half of them with repeated phrases, 9 had no held-out text before, and none has now. On average 96% of the
   newest tenth is held out, and 90% was before.
 - **Cost:** Collisions remove about 1.5% of the held-out messages for each 1,000 deleted ones, and 63% at the limit of 65,536 (calculated).
-  A deleted phrase that is typed again is not held out either. After a reordering, new labels take effect only once 100 new words exist.
-- **Tests:** `test_sliding_window_has_held_out_text_at_every_vote` in `tests/learning/keyboard/test_model_selection.py`, and the three after it.
+  A deleted phrase that is typed again is not held out either.
+- **Tests:** `test_sliding_window_has_held_out_text_at_every_vote` in `tests/learning/keyboard/test_model_selection.py`, and the two after it.
   The former expected failure of learn-100 required an empty held-out text. It now requires exactly the moved message's 10 words fewer.

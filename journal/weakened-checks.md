@@ -137,3 +137,12 @@ The same reader accepted the changes of others up to 324ab17:
 `_wait_for_repair` can still report a false violation, as it could before this correction: in seed 9668, and in 8406 at 1ab5df9. A restored holder of a small cell
 waits for the offline holder to confirm the open round's log. That round needs the offline server, so the status is as documented. The check is unchanged,
 since it cannot tell this wait from an unfinished repair.
+
+## Verdicts on learn-110 and learn-171
+
+A model that wrote neither change accepted both:
+
+- **`test_single_moved_message_is_recognized_after_many_deletions`:** The old count of 0 also required the loss of unvoted text, which no promise asks for.
+  The new difference of exactly 10 words fails if the moved message is held out, and if it takes other messages with it. The case with a collision remains a strict expected failure.
+- **`test_learner_without_rows_distills_integer_probes`:** The manual says that a learner without rows abstains, so the required refusal was wrong.
+  The inputs are the same, the abstention and the predictions are exact, and the refusal of float probes for an embedding is still tested.
