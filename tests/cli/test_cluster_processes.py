@@ -207,3 +207,63 @@ threading.Thread(target=run_application).start()
     result = subprocess.run(command, input=content, timeout=HANG_TIMEOUT_SECONDS, check=False)
     assert result.returncode == -signal.SIGTERM
     wait_until(lambda: not get_processes(cluster))
+
+
+def run_application(program, cluster):
+    """Run `program` in a new interpreter, with `cluster` as a global variable."""
+    preamble = """
+import os, pickle, signal, sys, threading, time
+from tallynet.cluster.launcher import run_cluster
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+cluster = pickle.load(sys.stdin.buffer)
+"""
+    command, content = [sys.executable, "-c", preamble + program], pickle.dumps(cluster)
+    return subprocess.run(
+        command, input=content, stdout=subprocess.PIPE, timeout=HANG_TIMEOUT_SECONDS, check=False
+    )
+
+
+@pytest.mark.parametrize("call", ["run_block()", "threading.Thread(target=run_block).start()"])
+def test_exit_of_a_forked_child_does_not_stop_the_peers(create_stopped_cluster, call):
+    """api-230"""
+    cluster = create_stopped_cluster(1)
+    program = """
+def run_block():
+    with run_cluster(cluster):
+        if not (child_pid := os.fork()):
+            sys.exit()
+        os.waitpid(child_pid, 0)
+        print(cluster.peers[0].create_client().get_status().state, flush=True)
+        os.kill(os.getpid(), signal.SIGTERM)
+        while True:
+            time.sleep(0.05)
+"""
+    assert run_application(program + call, cluster).stdout == b"ready\n"
+    wait_until(lambda: not get_processes(cluster))
+
+
+def test_uncaught_sigint_stops_the_peers_of_a_non_daemon_thread(create_stopped_cluster):
+    """api-231. The interrupt has no effect on a block that begins after it."""
+    cluster = create_stopped_cluster(1)
+    program = """
+import contextlib
+from tallynet.client import ClientError
+
+def run_blocks():
+    with run_cluster(cluster), contextlib.suppress(ClientError):
+        os.kill(os.getpid(), signal.SIGINT)
+        while client.get_status():
+            time.sleep(0.05)
+    with run_cluster(cluster):
+        time.sleep(1)
+        print(client.get_status().state)
+
+client = cluster.peers[0].create_client()
+threading.Thread(target=run_blocks).start()
+while True:
+    time.sleep(0.05)
+"""
+    result = run_application(program, cluster)
+    assert result.stdout == b"ready\n"
+    assert not get_processes(cluster)

@@ -20,7 +20,7 @@ from tallynet.cluster.processes import (
     stop_processes,
 )
 from tallynet.cluster.status import QUERY_TIMEOUT_SECONDS, query_statuses
-from tallynet.cluster.watchdog import run_watchdog
+from tallynet.cluster.watchdog import get_uncaught_interrupt, run_watchdog, stop_on_interrupt
 from tallynet.errors import OperatorError
 from tallynet.runtime.api.remedies import explain_status
 from tallynet.runtime.handshake import EXCLUSION_REASONS
@@ -84,13 +84,16 @@ def run_cluster(
     report_progress: ProgressCallback = lambda progress: None,
 ) -> Iterator[Cluster]:
     """Run the peers during the block. Ctrl-C, SIGTERM and SIGHUP stop them too."""
+    owner_pid, previous_interrupt = os.getpid(), get_uncaught_interrupt()
     with interrupt_on_termination(), run_watchdog(cluster):
         start_cluster(cluster, timeout_seconds=timeout_seconds, report_progress=report_progress)
         try:
-            yield cluster
+            with stop_on_interrupt(cluster, previous_interrupt):
+                yield cluster
         finally:
-            with defer_interruption():
-                stop_cluster(cluster)
+            if os.getpid() == owner_pid:  # a forked child can also leave the block
+                with defer_interruption():
+                    stop_cluster(cluster)
 
 
 def _spawn_peer(cluster: Cluster, peer: PeerEntry) -> psutil.Process:
