@@ -1,12 +1,9 @@
 """What the earlier attempts of a round cost each later one."""
 
-import pytest
-
 from tallynet.protocol.chain.history import History
 from tests.simulation.support import FIXED_RATES, join_peers, start_network
 
 
-@pytest.mark.xfail(strict=True, reason="ops-161: each attempt rebuilds every aborted layout")
 def test_join_does_not_rebuild_the_layouts_of_old_attempts_without_votes(monkeypatch):
     simulation = start_network(3, FIXED_RATES)
     for _ in range(6):

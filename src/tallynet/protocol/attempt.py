@@ -190,7 +190,14 @@ class Attempt:
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
         self._connections = OutboundConnections(environment, detector)
         self._migration = VoteMigration(
-            environment, detector, tunnels, epoch, cell, height_states, self._disperser, self.holder
+            environment,
+            detector,
+            tunnels,
+            history,
+            cell,
+            height_states,
+            self._disperser,
+            self.holder,
         )
         evidence_reporter = EvidenceReporter(environment, disk, epoch, freshness, height_states)
         self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)

@@ -13,6 +13,7 @@ from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.placement.layout import Layout, build_layout
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
@@ -86,6 +87,7 @@ class History:
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._removal_heights: dict[int, int] = {}  # by removed peer
+        self._aborted_layouts: dict[int, AbortedLayout] = {}  # by height, in the open round
         self._reachability = RecentReachability(absence_seconds)
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
@@ -149,6 +151,12 @@ class History:
     def load_epoch(self, height: int) -> Epoch:
         return self.epoch if height == self.height else self.build_epoch(height)
 
+    def load_aborted_layout(self, height: int) -> AbortedLayout:
+        """`height` is one of `epoch.aborted_heights`. The result is cached until the round ends."""
+        if height not in self._aborted_layouts:
+            self._aborted_layouts[height] = AbortedLayout(self.build_epoch(height).layout)
+        return self._aborted_layouts[height]
+
     def build_epoch(self, height: int) -> Epoch:
         settings, registry = self._genesis.settings, self._build_registry(height)
         if height == BOOTSTRAP_HEIGHT:
@@ -193,6 +201,7 @@ class History:
         self._last_hash = decision.compute_hash()
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
+            self._aborted_layouts.clear()
             self.needs_confirmations = decision.needs_confirmations
         elif isinstance(decision.outcome, Abort):
             self._aborted_rounds.append(decision.round_number)

@@ -23,7 +23,7 @@ class AbortedLogs:
         """Whether this peer has lost the disk with which it was a holder of such an attempt."""
         return any(
             self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
-            and self._history.load_epoch(height).layout.is_holder(self._index)
+            and self._history.load_aborted_layout(height).is_holder(self._index)
             for height in self._heights
         )
 

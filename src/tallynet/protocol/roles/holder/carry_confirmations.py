@@ -16,7 +16,8 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import SettlementReply, SettlementRequest
-from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.placement.aborted_layout import AbortedLayout
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
 from tallynet.protocol.roles.holder.holder import Holder
 
@@ -104,7 +105,7 @@ class CarryConfirmations:
             for old_cell in filter(None, (old.get_cell(self._index) for old in self._old_layouts)):
                 if voters := own_voters & old_cell.voters:
                     cells = self._epoch.layout.cells
-                    leader = self._select_leader(cells[old_cell.index % len(cells)])
+                    leader = self._select_leader(cells[old_cell.cell_index % len(cells)])
                     if leader is not None and leader != self._index:
                         requests[leader] = requests.get(leader, NO_PEERS) | voters
                         remaining -= voters
@@ -148,5 +149,5 @@ class CarryConfirmations:
         ]
 
     @cached_property
-    def _old_layouts(self) -> list[Layout]:
-        return [self._history.load_epoch(h).layout for h in self._epoch.aborted_heights]
+    def _old_layouts(self) -> list[AbortedLayout]:
+        return [self._history.load_aborted_layout(h) for h in self._epoch.aborted_heights]

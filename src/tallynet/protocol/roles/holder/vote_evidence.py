@@ -60,8 +60,6 @@ class EvidenceReporter:
 
     def _read_attempt(self, height: int) -> _StoredAttempt:
         log = read_acceptor_state(self._disk, height, CELL_LOG).log
-        stored_ids: dict[int, list[VoteId]] = {}
-        for voter, vote_id in self._height_states.get_store(height).fragments:
-            stored_ids.setdefault(voter, []).append(vote_id)
+        stored_ids = self._height_states.load_stored_ids(height)
         status = self._freshness.get_acceptor_status(height)
         return _StoredAttempt(status, log.version, CellState(log.entries).admissions, stored_ids)

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -16,7 +16,7 @@ from tallynet.protocol.messages.dispersal import (
     EvidenceReply,
     EvidenceRequest,
 )
-from tallynet.protocol.placement.layout import Cell, Layout
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.roles.holder.holder import Holder
@@ -47,7 +47,7 @@ class VoteMigration:
         environment: Environment,
         detector: FailureDetector,
         tunnels: Tunnels,
-        epoch: Epoch,
+        history: History,
         cell: Cell,
         height_states: HeightStates,
         disperser: Disperser,
@@ -58,7 +58,8 @@ class VoteMigration:
         self._outbox = environment.outbox
         self._detector = detector
         self._tunnels = tunnels
-        self._epoch = epoch
+        self._history = history
+        self._epoch = history.epoch
         self._cell = cell
         self._height_states = height_states
         self._disperser = disperser
@@ -70,7 +71,6 @@ class VoteMigration:
         self._timing = environment.identity.timing
         self._expiries: dict[int, float] = {}  # by voter: until when it counts toward that limit
         self._carried: Admissions = {}
-        self._layouts: dict[int, Layout] = {}  # by aborted height, newest first
 
     def handle_request(self, sender: int, request: CarryRequest) -> None:
         if (voter := request.voter) not in self._cell.voters:
@@ -101,11 +101,8 @@ class VoteMigration:
 
     def _start_search(self, voter: int) -> VoteSearch:
         epoch = self._epoch
-        self._layouts = self._layouts or {
-            height: self._height_states.get_store(height).epoch.layout
-            for height in reversed(epoch.aborted_heights)
-        }
-        cells = {h: cell for h, item in self._layouts.items() if (cell := item.get_cell(voter))}
+        layouts = {h: self._history.load_aborted_layout(h) for h in reversed(epoch.aborted_heights)}
+        cells = {h: cell for h, item in layouts.items() if (cell := item.get_cell(voter))}
         request = EvidenceRequest(epoch.height, voter)
         return VoteSearch(
             self._environment, self._detector, self._tunnels, request, cells, epoch.registry.indices

@@ -19,7 +19,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.dispersal import EvidenceReply, EvidenceRequest, VoteEvidence
-from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.aborted_layout import AbortedCell
 from tallynet.protocol.records.cell_log import VoteId, count_exclusive_holders
 
 
@@ -30,7 +30,7 @@ class VoteSearch:
         detector: FailureDetector,
         tunnels: Tunnels,
         request: EvidenceRequest,
-        cells: Mapping[int, Cell],
+        cells: Mapping[int, AbortedCell],
         registered: PeerSet,
     ) -> None:
         """`cells` has the voter's cell by aborted height, newest first."""
@@ -127,7 +127,7 @@ class VoteSearch:
         return max(answers, key=lambda item: item.log_version).admitted_id if answers else None
 
     def _find_unadmitted_id(self, height: int) -> VoteId | None:
-        cell, answers = self._cells[height], self._answers[height].values()
+        holders, answers = self._cells[height].rule.members, self._answers[height].values()
         counts = Counter(item.stored_ids[0] for item in answers if len(item.stored_ids) == 1)
-        limit = len(cell.holders) - count_exclusive_holders(len(cell.holders))
+        limit = len(holders) - count_exclusive_holders(len(holders))
         return next((vote_id for vote_id, count in counts.most_common(1) if count > limit), None)

@@ -4,7 +4,7 @@ from functools import cached_property
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.placement.layout import Layout
+from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.records.handover import HandoverEvidence
 
 
@@ -52,10 +52,10 @@ class CarryEvidence:
         return {
             cell.rule.members
             for layout in self._old_layouts
-            for peer in peers & layout.fleet_rule.servers
+            for peer in peers & layout.servers
             if (cell := layout.get_cell(peer)) is not None and peer in cell.rule.members
         }
 
     @cached_property
-    def _old_layouts(self) -> list[Layout]:
-        return [self._history.load_epoch(h).layout for h in self._epoch.aborted_heights]
+    def _old_layouts(self) -> list[AbortedLayout]:
+        return [self._history.load_aborted_layout(h) for h in self._epoch.aborted_heights]

@@ -23,7 +23,7 @@ from tallynet.protocol.messages.tallying import (
     TaskRequest,
     TaskResult,
 )
-from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
@@ -74,6 +74,8 @@ class HeightStates:
         self._expiries: dict[int, float] = {}
         # By (height, cell index): the ids of a lost closed set that its voters have sent so far.
         self._collected_ids: dict[tuple[int, int], Admissions] = {}
+        # By aborted height of the open round. An entry outlives the store and its fragments.
+        self._stored_ids: dict[int, dict[int, list[VoteId]]] = {}
 
     def get_store(self, height: int) -> VoteStore:
         history = self._history
@@ -115,12 +117,24 @@ class HeightStates:
             self._height_states[height] = HeightState(store.epoch, codec, reconstruction, runner)
         return self._height_states[height]
 
+    def load_stored_ids(self, height: int) -> dict[int, list[VoteId]]:
+        """Return the ids of the votes with a fragment at an aborted `height`, by voter.
+
+        Only a loaded store changes them, so the fragments are read from the disk at most once.
+        """
+        if height not in self._stored_ids or height in self._stores:
+            store = self._stores.get(height) or self.get_store(height)  # renews no lease
+            self._stored_ids[height] = _index_vote_ids(store)
+        return self._stored_ids[height]
+
     def list_reported_losses(self) -> list[int]:
         """Return the heights at which a read of this peer waits for an input that is lost."""
         return [h for h, state in self._height_states.items() if state.runner.has_lost_read]
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:
+            if height in self._stored_ids:
+                self._stored_ids[height] = _index_vote_ids(store)
             store.close()
             del self._expiries[height]
         self._height_states.pop(height, None)
@@ -152,6 +166,8 @@ class HeightStates:
 
     def _discard_expired_ids(self) -> None:
         history = self._history
+        for height in self._stored_ids.keys() - history.epoch.aborted_heights:
+            del self._stored_ids[height]
         for height, cell_index in list(self._collected_ids):
             if height < history.get_last_height(history.first_retained_round):
                 del self._collected_ids[height, cell_index]
@@ -168,6 +184,13 @@ class HeightStates:
         heights.sort(key=self._expiries.__getitem__)
         for height in heights[:-MAX_FINISHED_HEIGHT_COUNT]:
             self.unload_height(height)
+
+
+def _index_vote_ids(store: VoteStore) -> dict[int, list[VoteId]]:
+    ids_by_voter: dict[int, list[VoteId]] = {}
+    for voter, vote_id in store.fragments:
+        ids_by_voter.setdefault(voter, []).append(vote_id)
+    return ids_by_voter
 
 
 def _dispatch_to_state(height_state: HeightState, sender: int, message: TallyMessage) -> None:
