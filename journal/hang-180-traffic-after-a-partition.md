@@ -27,7 +27,22 @@ In the simulated round, labels came this long after the heal:
 | with all four | 11 | 14 V | 42 V |
 | and with [hang-181](hang-181-backoff-after-a-partition.md) | 7 | 14 V | 42 V |
 
-## Failed attempt, and a wrong guess
+A fifth cause showed only on real peers that lack CPU time. If every dispersal takes over 60 s, all voters again turned to the leader: with 1,000 peers on a busy machine, the round
+still took 132 s, and one peer sent 570 V. In a cell of over 24 holders, a voter now tries other delegates first. With 200 real peers on 4 cores, one run each:
+
+| | seconds | mean upload | worst upload |
+| --- | --- | --- | --- |
+| 0.2.0 | 41 | 13 V | 52 V |
+| before that fix | 94 | 27 V | 249 V |
+| after it | 66 | 25 V | 75 V |
+| as an experiment, without repair | 61 | 16 V | 55 V |
+| as an experiment, without the polls and pings for `first_missing_round` | 44 | 21 V | 58 V |
+
+Both stay, since a round's margin and a true status need them.
+
+## Failed attempts, and a wrong guess
+
+Restarting the timeout whenever a leader misses fewer fragments gained nothing: 83 s and 26 V.
 
 The first fix restarted the timeout after 12 s without a request. In seed 12003, a voter with a fast clock then never left its failed delegate.
 

@@ -4,7 +4,8 @@ from collections import defaultdict
 
 import pytest
 
-from tallynet.protocol.messages.dispersal import Upload
+from tallynet.protocol.messages.dispersal import StoreFragments, Upload
+from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.monitoring import ShareReply, ShareRequest
 from tallynet.protocol.messages.tallying import FragmentsRequest
 from tallynet.protocol.roles.maintenance.repair import Repair
@@ -20,7 +21,7 @@ from tests.simulation.support import (
     start_peers,
     submit_votes,
 )
-from tests.simulation.test_connected_quorum import cut_links
+from tests.simulation.test_connected_quorum import cut_links, start_mixed_fleet
 
 
 def record_messages(simulation, message_type):
@@ -106,3 +107,19 @@ def test_voter_falls_back_although_the_requests_of_its_leader_are_rare(monkeypat
     submit_votes(simulation, [voter])
     simulation.wait_for_answers(2 * TIMEOUT_SECONDS)
     assert get_status(simulation, voter).vote == "admitted"
+
+
+def test_voters_of_a_large_cell_do_not_upload_to_their_leader_when_all_delegates_are_slow():
+    simulation = start_mixed_fleet(30, 50)
+    leader, start_time = get_status(simulation, 0).cell_leader, simulation.scheduler.now
+    uploads = record_messages(simulation, Upload)
+
+    def drop_fragments(_process, _recipient, frame):
+        for index, message in enumerate(frame):
+            if type(message) is StoreFragments and simulation.scheduler.now < start_time + 100:
+                frame[index] = Pong(message.height, chain_tag=message.chain_tag)
+
+    simulation.hooks.on_send.insert(0, drop_fragments)
+    submit_votes(simulation, range(50))
+    simulation.wait_for_round(1, 100 + TIMEOUT_SECONDS)
+    assert len({sender for sender, recipient, _ in uploads if recipient == leader}) <= 2

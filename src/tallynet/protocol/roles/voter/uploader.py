@@ -32,6 +32,9 @@ from tallynet.tally.vector import Vector
 # The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
 MAX_PING_DELAY_SECONDS = 60.0
 MAX_HEDGED_UPLOAD_COUNT = 2
+# An overload fails all delegates at once, and the leader of a large cell cannot replace them. So
+# a voter turns to it only after one failed delegate for each so many holders.
+HOLDERS_PER_FAILURE = 24
 
 
 class Uploader:
@@ -131,7 +134,8 @@ class Uploader:
             return
         if delegate != leader and self._has_delegate_failed(delegate, request):
             self._failed_delegates.add(delegate)
-            self._fallback = leader if leader in self._cell.rule.members else None
+            is_due = HOLDERS_PER_FAILURE * len(self._failed_delegates) >= len(self._cell.holders)
+            self._fallback = leader if is_due and leader in self._cell.rule.members else None
             self.handle_upload_request(delegate, UploadRequest(self._height))
         elif delegate == self._index:
             self._disperser.handle_request(self._index, request)
