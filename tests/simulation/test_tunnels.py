@@ -5,7 +5,7 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.dispersal import CellView
-from tallynet.protocol.messages.links import Pong, TunnelFrame
+from tallynet.protocol.messages.links import Pong, RouteReply, RouteRequest, TunnelFrame
 from tallynet.protocol.messages.tallying import FragmentsRequest
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -21,6 +21,7 @@ from tests.simulation.support import (
     submit_votes,
 )
 from tests.simulation.test_carry_over import abort_attempt, cut_links, start_fleet
+from tests.simulation.test_removals import submit_removals
 
 PEER_COUNT = 17
 OFFLINE_VOTERS = {14, 15, 16}
@@ -346,3 +347,28 @@ def test_holder_answers_only_some_copies_of_a_ping():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="vote-50: no rotation of forwarders")
 def test_carried_votes_are_spread_over_the_forwarders():
     assert len(set(list_forwarders(FragmentsRequest, seconds=30))) > 1
+
+
+@pytest.mark.parametrize("removed_server", range(4))
+def test_late_route_to_a_removed_server_is_ignored(removed_server):
+    simulation, servers, _ = start_fleet(4, 0, PEER_COUNT - 4)
+    phones, height = range(4, min(OFFLINE_VOTERS)), simulation.chain.epoch.height
+    admit_offline_votes(simulation)
+    simulation.stop_peers([removed_server])
+    servers.remove(removed_server)
+    request = RouteRequest(height, PeerSet.from_indices([removed_server]), hop_limit=1)
+    for server in servers:
+        deliver_message(simulation, phones[0], server, request)
+    submit_removals(simulation, servers[0], [removed_server], is_loss_confirmed=True)
+    deadline, pending_servers = simulation.scheduler.now + TIMEOUT_SECONDS, set(servers)
+    while pending_servers:  # each reply arrives between the removal and the carry-over
+        assert simulation.scheduler.now < deadline
+        simulation.scheduler.advance_time(0.001)
+        for server in sorted(pending_servers):
+            if removed_server not in simulation.nodes[server].process.peer.registry.members:
+                reply = RouteReply(height, removed_server, ())
+                deliver_message(simulation, phones[1], server, reply)
+                pending_servers.remove(server)
+    submit_votes(simulation, voters := {*servers, *phones})
+
+    assert wait_for_participants(simulation, 1) == voters | OFFLINE_VOTERS

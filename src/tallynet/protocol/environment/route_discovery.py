@@ -75,6 +75,8 @@ class RouteDiscovery:
         route = () if sender == reply.server else (sender, *reply.route)
         if search is None or len(route) > MAX_HOP_COUNT:
             return
+        if reply.server not in self._get_registry().servers:  # removed during the search
+            return
         if search.route is None or reply.is_verified > search.is_verified:
             search.route, search.is_verified = route, reply.is_verified
             self._on_route(reply.server, route, reply.is_verified)
