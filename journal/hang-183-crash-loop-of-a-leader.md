@@ -9,9 +9,10 @@ The cell's first leader started with an empty disk every 15 or 30 s, and no vote
 
 Each new process takes the lead again, and ends before one vote is rebuilt and dispersed. That is from the status, and was not traced.
 
-## Not tried
+## Failed attempts
 
-Denying the role to a peer that has just restarted. All peers must then agree on that, or two leaders compete.
+Each of the three for [hang-221](hang-221-crash-loop-of-a-proposer.md) passed this bug's test, but stalled other cases.
+One of them changed only the choice of the proposer, so that role is part of the cause.
 
 ## Test
 

@@ -1,4 +1,4 @@
-"""One server keeps restarting with an empty disk, while the others are a quorum."""
+"""One server keeps restarting, with its disk or with an empty one."""
 
 import pytest
 
@@ -10,9 +10,26 @@ from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    get_status,
     start_network,
     start_peers,
+    submit_votes,
 )
+
+
+def start_slow_network(members, uplink_kbps):
+    genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
+    links = (LinkClass(1, uplink_kbps, 20_000, 10),)
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
+    start_peers(simulation, range(len(members)))
+    return simulation
+
+
+def restart_server(simulation, server, uptime_seconds):
+    simulation.stop_peers([server])
+    simulation.scheduler.advance_time(1)
+    simulation.start_peers([server])
+    simulation.scheduler.advance_time(uptime_seconds)
 
 
 def check_round_is_decided(simulation, phones, server, uptime_seconds, timeout_seconds):
@@ -53,8 +70,19 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 )
 def test_round_outlasts_a_long_carry_over(server_count, server, uptime_seconds):
     members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(20)]
-    genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
-    links = (LinkClass(1, 64, 20_000, 10),)
-    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=FIXED_RATES, links=links))
-    start_peers(simulation, range(20))
+    simulation = start_slow_network(members, uplink_kbps=64)
     check_round_is_decided(simulation, range(5, 17), server, uptime_seconds, 600)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-221: each restart regains the role"
+)
+def test_proposer_in_a_crash_loop_loses_its_role():
+    simulation = start_slow_network([build_member(i, 32) for i in range(7)], uplink_kbps=32)
+    proposer = get_status(simulation, 0).proposer
+    submit_votes(simulation, voters := set(range(7)) - {proposer})
+    deadline = simulation.scheduler.now + FIXED_RATES.tally_timeout_seconds
+    while not simulation.last_final_round:
+        assert simulation.scheduler.now < deadline
+        restart_server(simulation, proposer, uptime_seconds=5)
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() == voters
