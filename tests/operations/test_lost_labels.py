@@ -1,12 +1,15 @@
 """ops-190, disk-190: `cluster recover` with databases that have lost labels or decisions."""
 
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
 
+from tallynet.embedding import EmbeddedPeer
 from tallynet.protocol.interface import Key, Table
-from tests.cluster.support import PROBE_COUNT
+from tests.cli.test_membership import create_request
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, PROBE_COUNT, run_command, wait_until
 from tests.operations.test_restores import Network
 from tests.runtime.test_storage_faults import damage_row
 
@@ -121,3 +124,28 @@ def test_recovery_names_the_decisions_after_a_gap(create_network):
     network.stop_peers([0])
     output = network.recover(0, exit_code=1)
     assert "up to 3 later rounds" in output and output.endswith("--after-round 0")
+
+
+def test_survivor_is_warned_that_its_own_join_is_discarded(create_network, tmp_path, free_ports):
+    network, device, path = create_network(2, 2), tmp_path / "server", tmp_path / "join.json"
+    request = create_request(device, free_ports[-2])
+    run_command("membership", "sign", network.directory, request, "--output", path)
+    run_command("membership", "install", device, path)
+    with EmbeddedPeer(device) as peer:
+        peer.wait_until_ready(HANG_TIMEOUT_SECONDS)
+        wait_until(lambda: peer.client.get_status().first_missing_round is None)
+    network.stop_peers(range(2))
+    shutil.rmtree(network.get_path(0) / "state")
+    damage_row(device / "state", Key(Table.LABELS, 2))
+    with EmbeddedPeer(device):  # it repairs the database
+        pass
+
+    command = ("cluster", "recover", network.directory, device)
+    assert "the peer's own join" in " ".join(run_command(*command, exit_code=1).split())
+    run_command(*command, "--after-round=1")
+
+    network.start_peers([0], is_ready=False)
+    with EmbeddedPeer(device):
+        wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+        network.recover(0, "--after-round=1", "--lost=1")
+        assert network.read_label(0, 1) == 1

@@ -10,6 +10,7 @@ from tallynet.client import ApiError, NotFinalError, RoundClosedError, RoundNotO
 from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.manifest import load_cluster
 from tallynet.embedding import EmbeddedPeer
+from tallynet.protocol.interface import Key, Table
 from tests.cli.test_intermittent import create_network
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -20,6 +21,7 @@ from tests.cluster.support import (
     wait_until,
 )
 from tests.docs.support import REPOSITORY_ROOT, read_code_blocks
+from tests.runtime.test_storage_faults import damage_row
 
 SERVERS, PHONES = range(3), range(3, 8)  # a round needs 5 votes and 5 confirmations
 VOTE = [0] * PROBE_COUNT
@@ -138,3 +140,22 @@ def test_recovery_names_the_round_that_it_aborts_and_the_result_that_it_keeps(cl
 
     decisions = iterate_decisions(cluster.peers[0].create_client(), 0)
     assert {decision.round_number for decision in decisions if decision.is_recovery} == {2}
+
+
+def test_round_stays_final_if_the_later_ones_are_discarded(cluster):
+    run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
+    clients = create_clients(cluster)
+    for client in clients.values():
+        client.get_labels(1, HANG_TIMEOUT_SECONDS)
+    submit_votes(clients, 2)
+    clients[0].get_labels(2, HANG_TIMEOUT_SECONDS)
+    run_command("cluster", "stop", cluster.directory)
+    server_directory = cluster.directory / "peers/0000"
+    damage_row(server_directory / "state", Key(Table.LABELS, 2))
+    with EmbeddedPeer(server_directory):  # it repairs the database
+        pass
+
+    run_command("cluster", "recover", cluster.directory, server_directory, "--after-round=1")
+
+    with EmbeddedPeer(server_directory) as peer:
+        assert peer.client.get_status().last_final_round == 1

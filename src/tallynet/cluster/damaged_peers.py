@@ -18,6 +18,11 @@ from tallynet.runtime.directory import (
 )
 from tallynet.runtime.rewind import rewind_database
 
+_DISCARDED_JOIN_WARNING = (
+    "This also discards the peer's own join. The recovery then needs a server that was registered "
+    "before it; start a lost one at its address, from its peer.key, peer.json and genesis.msgpack. "
+)
+
 
 def read_last_stored_height(peer_path: Path) -> int:
     """Return the height of the last decision in the database, also after a gap; 0 if unknown."""
@@ -63,12 +68,13 @@ def rewind_stopped_peer(directory: Path, peer_path: Path, after_round: int | Non
             ) from error
     if plan is not None and (kept_round := plan.last_kept_round) != after_round:
         gap = describe_gap(plan.undecided_height, read_last_stored_height(peer_path))
+        join = "" if peer.config.member.index in plan.registered else _DISCARDED_JOIN_WARNING
         raise OperatorError(
             f"nothing was changed. This stopped peer has decided round {plan.last_decided_round}, "
             f"but can decode no labels after round {kept_round}. While it runs, it fetches them "
             "from any peer that has them. If none has, it can discard the later rounds, with "
             "their records, votes, tallies and changes of keys and members, and then counts as "
-            f"wiped. A recovery decides those rounds again, with other labels. {gap}"
+            f"wiped. A recovery decides those rounds again, with other labels. {gap}{join}"
             f"To discard them, use --after-round {kept_round}"
         )
     return plan is not None

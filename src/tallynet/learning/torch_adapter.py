@@ -308,7 +308,7 @@ class TorchLearner(FeatureLearner):
 def _has_compute_dtype(parameter: torch.Tensor) -> bool:
     """Integers and 8-bit floats only store quantized weights."""
     is_float = parameter.is_floating_point() or parameter.is_complex()
-    return is_float and parameter.element_size() > 1
+    return bool(is_float and parameter.element_size() > 1)
 
 
 def _find_trainable_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
