@@ -146,3 +146,8 @@ A model that wrote neither change accepted both:
   The new difference of exactly 10 words fails if the moved message is held out, and if it takes other messages with it. The case with a collision remains a strict expected failure.
 - **`test_learner_without_rows_distills_integer_probes`:** The manual says that a learner without rows abstains, so the required refusal was wrong.
   The inputs are the same, the abstention and the predictions are exact, and the refusal of float probes for an embedding is still tested.
+
+## Verdict on learn-212
+
+A tester, a model, found the replaced test of model selection strict for the new rule, but not as strict as the old one. What the old one protected
+is now the expected failure of learn-213, which passes under the old rule. It accepted that, since the old rule stopped such keyboards from learning.

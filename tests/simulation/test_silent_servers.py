@@ -156,3 +156,14 @@ def test_closed_connections_to_running_servers_leave_no_round_missing():
         for peer in set(range(10)) - {server}:
             simulation.nodes[peer].process.report_failure(server)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
+
+
+def test_stale_suspicions_of_many_small_cells_end_together():
+    simulation = start_network(60, FIXED_RATES, holders_per_cell=3)
+    run_round(simulation, range(60))
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    detector = simulation.nodes[0].process.peer._detector
+    for peer in range(1, 60):  # as after a partition that has healed
+        detector.handle_connection_failure(peer)
+    assert get_status(simulation, 0).first_missing_round == 1
+    wait_for_shares(simulation, TIMEOUT_SECONDS)

@@ -21,6 +21,7 @@ from tallynet.protocol.placement.repairers import (
     count_surviving_fragments,
     has_enough_holders,
 )
+from tallynet.protocol.roles.maintenance.share_confirmations import REQUEST_WINDOW_SIZE
 
 
 class _StoredCell:
@@ -125,14 +126,20 @@ class SilentServers:
         return self._cache[1]
 
     def _find_dependent_round(self, silent: PeerSet) -> tuple[int | None, PeerSet]:
-        """Return the first such round, and the servers of `silent` on which it depends."""
+        """Return the first such round, and servers of `silent` on which it depends.
+
+        They are pinged together, so they cover several cells if those are small.
+        """
         if silent:
             view = get_repair_view(self._history)
             rounds = {**self._cells, self._history.epoch.round_number: self._list_open_cells()}
             for number in sorted(rounds):
+                peers = NO_PEERS
                 for cell in rounds[number]:
-                    if peers := cell.find_essential_peers(silent, view):
-                        return number, peers
+                    if len(peers) < REQUEST_WINDOW_SIZE:
+                        peers |= cell.find_essential_peers(silent, view)
+                if peers:
+                    return number, peers
         return None, NO_PEERS
 
     def _list_open_cells(self) -> list[_StoredCell]:
