@@ -15,7 +15,6 @@ from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.chain.rewind import RewindPlan, plan_rewind
 from tallynet.protocol.chain.round_records import (
     build_current_record,
     build_final_record,
@@ -43,6 +42,7 @@ from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.replication.rewind import RewindPlan, plan_rewind
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.voter.final_vote import check_final_vote

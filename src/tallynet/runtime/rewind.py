@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 from functools import partial
 
-from tallynet.protocol.chain.rewind import RewindPlan
 from tallynet.protocol.peer import Peer
+from tallynet.protocol.replication.rewind import RewindPlan
 from tallynet.runtime.database import DATABASE_NAME, Owner
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.keys import compute_shared_secret
