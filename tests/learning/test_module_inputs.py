@@ -126,3 +126,15 @@ def test_non_persistent_sparse_buffer_is_accepted_and_hashed():
         learner.set_state(learner.get_state())
         digests.add(learner.describe_architecture().structure_digest)
     assert len(digests) == 3
+
+
+@pytest.mark.parametrize(("probe_count", "last_token"), [(33, 0), (64, 1000)])
+def test_dtype_check_accepts_a_remainder_of_one_row_and_a_distant_probe(probe_count, last_token):
+    """learn-250"""
+    probes = np.zeros((probe_count, 3), np.int32)
+    probes[-1] = last_token
+    normalization = torch.nn.BatchNorm1d(3, track_running_stats=False)
+    module = torch.nn.Sequential(torch.nn.Embedding(2, 1), torch.nn.Flatten(), normalization)
+    task = Task(probes, class_names=range(3))
+    learner = adapter.TorchLearner(module, ROWS, range(3), task=task, evidence_radius=2)
+    assert (learner.predict_vote(probes[-3:]) >= 0).tolist() == [True, True, last_token == 0]

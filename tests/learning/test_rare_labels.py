@@ -48,3 +48,22 @@ def test_rare_private_class_is_never_omitted():
 def test_constructor_raises_if_the_estimator_refuses_a_private_class():
     with pytest.raises(ValueError, match="only 1 sample"):
         SklearnLearner(QuadraticDiscriminantAnalysis(), PROBES, np.r_[3, CLASSES[1:]], task=TASK)
+
+
+def test_private_rows_are_fitted_if_every_class_has_fewer_rows_than_columns(caplog):
+    """learn-252"""
+    probes, private_rows = np.tile(PROBES, 32), np.eye(2, 64) - 50
+    estimator = CalibratedClassifierCV(GaussianNB(), cv=5)
+    task = Task(probes, class_names=range(4))
+    learner = SklearnLearner(estimator, private_rows, [3, 3], task=task)
+    learner.distill_labels(probes, CLASSES)
+    assert learner.predict_vote(private_rows).tolist() == [3, 3]
+    assert "omits all labels" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="learn-253")
+def test_learner_continues_if_the_estimator_refuses_the_classes_of_most_rows():
+    estimator = CalibratedClassifierCV(GaussianNB(), cv=5)
+    learner = SklearnLearner(estimator, private_rows := np.eye(2) - 50, [3, 3], task=TASK)
+    learner.distill_labels(PROBES[:6], CLASSES[:6])
+    assert learner.predict_vote(private_rows).tolist() == [3, 3]

@@ -29,6 +29,27 @@ npz.NpzEncoder.encode_tally = encode_tally
 npz.MAX_SMALL_BODY_BYTES = 0
 routes.TALLY_RELEASE_SECONDS = 0.1
 """
+# Keeps each tally body. No second body fits, and the first wait for a shared one is delayed.
+DELAYED_SHARED_BODY = """
+import asyncio
+from tallynet.runtime.api import connection, npz
+
+bodies = []
+
+async def wait_for_capacity(_, byte_count, delays=[0.05]):
+    if byte_count and bodies:
+        await asyncio.Event().wait()
+    if bodies and delays:
+        await asyncio.sleep(delays.pop())
+
+def encode_npz(*arguments, original=npz._encode_npz):
+    bodies.append(original(*arguments))
+    return bodies[-1]
+
+connection.ConnectionGroup.wait_for_capacity = wait_for_capacity
+npz._encode_npz = encode_npz
+npz.MAX_SMALL_BODY_BYTES = 0
+"""
 # Keeps each body as if it were in transfer, and logs its identity.
 RETAINED_BODIES = """
 import sys
@@ -68,6 +89,13 @@ def test_waiting_read_frees_its_tally_and_fetches_it_again(prepare_network):
         response.begin()
         expected_body = peer.get_resource("/v1/rounds/1/tally?timeout=60").body
         assert (response.status, response.read()) == (200, expected_body)
+
+
+def test_delayed_read_of_a_shared_body_needs_no_capacity(prepare_network):
+    """api-250"""
+    peer = start_peer_with_final_round(prepare_network, DELAYED_SHARED_BODY)
+    first, second = (peer.get_resource("/v1/rounds/1/tally?timeout=30") for _ in range(2))
+    assert (second.status, second.body) == (200, first.body)
 
 
 def test_readers_of_equal_labels_share_a_body(prepare_network):

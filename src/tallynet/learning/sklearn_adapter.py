@@ -84,13 +84,13 @@ class SklearnLearner(FeatureLearner):
         row_counts = np.bincount(targets)[targets]
         is_rare = row_counts <= max(RARE_CLASS_ROW_COUNT, column_count)
         is_optional = is_rare & ~np.isin(targets, self._targets)
-        maximum_count = 0
-        while len(remaining_counts := row_counts[is_optional & (row_counts > maximum_count)]):
-            maximum_count = 2 * remaining_counts.min() - 1
-            if (mask := is_optional & (row_counts <= maximum_count)).mean() < 0.5:
-                yield mask
-        if is_optional.mean() < is_rare.mean() < 0.5:
-            yield is_rare
+        has_private_class = (is_rare != is_optional).any()
+        for is_eligible in (is_optional, is_rare) if has_private_class else (is_optional,):
+            maximum_count = 0
+            while len(remaining_counts := row_counts[is_eligible & (row_counts > maximum_count)]):
+                maximum_count = 2 * remaining_counts.min() - 1
+                if (mask := is_eligible & (row_counts <= maximum_count)).mean() < 0.5:
+                    yield mask
 
     def _fit_estimator(self, features: Array, targets: Array) -> None:
         template = DummyClassifier() if len(np.unique(targets)) == 1 else self._template

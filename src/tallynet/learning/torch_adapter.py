@@ -223,11 +223,20 @@ class TorchLearner(FeatureLearner):
         original, promoted = map(self._convert_features, (rows, rows.astype(dtype)))
         if original.dtype == promoted.dtype:
             return
-        for start in range(0, len(rows), self._batch_size):
-            expected, actual = (
-                self._evaluate_batch(inputs[start : start + self._batch_size]).float()
-                for inputs in (original, promoted)
-            )
+        # The last batch overlaps the previous one, since a module may refuse a single row.
+        last_start = max(len(rows) - self._batch_size, 0)
+        for start in (*range(0, last_start, self._batch_size), last_start):
+            logits, errors = [], []
+            for inputs in (original, promoted):
+                try:
+                    logits.append(self._evaluate_batch(inputs[start : start + self._batch_size]))
+                except ValueError as error:
+                    errors.append(error)
+            if not logits:
+                continue  # the failure does not depend on the dtype, and a vote may abstain there
+            if errors:
+                raise errors[0]
+            expected, actual = (values.float() for values in logits)
             if not torch.allclose(actual, expected, rtol=0.01, atol=0.001, equal_nan=True):
                 raise ValueError(
                     f"the module returns other logits for equal values of dtype {rows.dtype} and "

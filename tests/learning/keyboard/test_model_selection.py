@@ -355,3 +355,17 @@ def test_older_model_of_format_1_is_judged_as_it_predicts(tmp_path):
     keyboard.set_rows(np.arange(len(keyboard.merged_changes)), -keyboard.merged_changes)
     keyboard.set_state(remove_training_inputs(keyboard.get_state()))
     check_one_model_is_used(keyboard, tmp_path / "1.txt")
+
+
+def test_comparison_without_held_out_text_shows_no_gain_without_labels(tmp_path, task):
+    """learn-251"""
+    lines = generate_independent_words(1, 300).splitlines(True)
+    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
+    keyboard.create_vote(None)
+    learn_empty_round(keyboard, 1)
+    path.write_text("".join(lines[::-1]))
+    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+    learn_empty_round(restarted, 2)
+    test_path = write_file(tmp_path, "test.txt", generate_independent_words(2, 100))
+    baseline, model = restarted.compare_models(test_path)
+    assert baseline.perplexity == pytest.approx(model.perplexity)

@@ -222,8 +222,10 @@ class Keyboard:
             test = encode_lines(read_lines([test_path]), self.task.tokenizer, predictor.words)
             return Metrics.from_scores(predictor.score_text(test.tokens, omits_new_words=True))
 
-        baseline = self._assess_baseline()[0]
-        return Comparison(measure_model(baseline), measure_model(self._prepare_current_model()))
+        baseline, current = self._assess_baseline()[0], self._prepare_current_model()
+        if not len(self._text.held_out):  # a fit without text resets the offsets to 0
+            baseline = baseline._replace(offsets=current.offsets)
+        return Comparison(measure_model(baseline), measure_model(current))
 
     def _train_model(self, label_round: int) -> _Model:
         """Return a model with the labels and the merges so far, or with none for round 0."""

@@ -25,7 +25,7 @@ from tallynet.runtime.api.bodies import (
     Pending,
 )
 from tallynet.runtime.api.exchange import ApiError, Request, Response, build_json_response
-from tallynet.runtime.api.npz import NpzEncoder, estimate_body_bytes
+from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.openapi import build_openapi_document
 from tallynet.runtime.api.parameters import (
     parse_boolean,
@@ -233,13 +233,15 @@ class Routes:
         deadline: float,
     ) -> memoryview:
         """A wait for capacity does not hold the encoder's lock, and a long one holds no tally."""
+        byte_count = 0  # the encoder's latest requirement, which is 0 for a shared body
 
-        async def require_capacity(byte_count: int) -> None:
+        async def require_capacity(required_bytes: int) -> None:
+            nonlocal byte_count
+            byte_count = required_bytes
             async with asyncio.timeout(0):
                 await request.wait_for_capacity(byte_count)
 
         tallies = await fetch_tallies(deadline)
-        byte_count = estimate_body_bytes(*tallies)
         deadline = max(deadline, time.monotonic() + MINIMUM_CAPACITY_WAIT_SECONDS)
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
