@@ -369,3 +369,20 @@ def test_comparison_without_held_out_text_shows_no_gain_without_labels(tmp_path,
     test_path = write_file(tmp_path, "test.txt", generate_independent_words(2, 100))
     baseline, model = restarted.compare_models(test_path)
     assert baseline.perplexity == pytest.approx(model.perplexity)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learn-254")
+def test_baseline_is_independent_of_the_labels_after_a_reordering(tmp_path):
+    task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
+    texts = [generate_text(seed, 300) for seed in range(4)]
+    keyboards = create_keyboards(tmp_path, task, texts)
+    run_rounds(keyboards, 1)
+    unlabeled = Keyboard(task, write_file(tmp_path, "unlabeled.txt", texts[0]))
+    unlabeled.create_vote(None)
+    learn_empty_round(unlabeled, 1)
+    path = write_file(tmp_path, "reversed.txt", "\n".join(texts[0].splitlines()[::-1]))
+    test_path, perplexities = write_file(tmp_path, "test.txt", generate_text(10, 300)), []
+    for keyboard in (keyboards[0], unlabeled):
+        (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
+        perplexities.append(restarted.compare_models(test_path).baseline.perplexity)
+    assert perplexities[0] == pytest.approx(perplexities[1])
