@@ -21,7 +21,6 @@ from tallynet.protocol.placement.repairers import (
     count_surviving_fragments,
     has_enough_holders,
 )
-from tallynet.protocol.roles.maintenance.share_confirmations import REQUEST_WINDOW_SIZE
 
 
 class _StoredCell:
@@ -71,6 +70,7 @@ class SilentServers:
         self._check_time = -math.inf
         self._demand_time = -math.inf  # of the last status request, or change of the silent servers
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
+        self._pinged = NO_PEERS  # the suspected servers whose answers the last check awaited
         # The silent servers, and the result of `_find_dependent_round` for them.
         self._cache: tuple[PeerSet, tuple[int | None, PeerSet]] | None = None
 
@@ -99,9 +99,10 @@ class SilentServers:
         nothing changes and no client reads the status.
         """
         now, timing = self._clock.now, self._timing
-        if now < self._check_time:
+        have_answered = self._pinged and not self._pinged & self._detector.suspected
+        if now < self._check_time and not have_answered:  # otherwise the next cell follows at once
             return
-        self._check_time = now + timing.retry_delay_seconds
+        self._check_time, self._pinged = now + timing.retry_delay_seconds, NO_PEERS
         servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
         start_time = now - timing.heartbeat_timeout_seconds
         self._unlisted = PeerSet.from_indices(
@@ -112,6 +113,7 @@ class SilentServers:
         _, peers = self._get_dependent_round()
         if self._demand_time < start_time:
             return
+        self._pinged = peers & self._detector.suspected
         for peer in peers:
             self._clock.schedule_check(self._check_time)
             if self._retries.should_transmit(peer, peer):
@@ -126,20 +128,14 @@ class SilentServers:
         return self._cache[1]
 
     def _find_dependent_round(self, silent: PeerSet) -> tuple[int | None, PeerSet]:
-        """Return the first such round, and servers of `silent` on which it depends.
-
-        They are pinged together, so they cover several cells if those are small.
-        """
+        """Return the first such round, and the servers of `silent` on which it depends."""
         if silent:
             view = get_repair_view(self._history)
             rounds = {**self._cells, self._history.epoch.round_number: self._list_open_cells()}
             for number in sorted(rounds):
-                peers = NO_PEERS
                 for cell in rounds[number]:
-                    if len(peers) < REQUEST_WINDOW_SIZE:
-                        peers |= cell.find_essential_peers(silent, view)
-                if peers:
-                    return number, peers
+                    if peers := cell.find_essential_peers(silent, view):
+                        return number, peers
         return None, NO_PEERS
 
     def _list_open_cells(self) -> list[_StoredCell]:
