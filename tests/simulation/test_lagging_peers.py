@@ -172,3 +172,22 @@ def test_repeated_uploads_do_not_postpone_the_timeout_of_a_delegate():
     simulation.hooks.on_send.insert(0, discard_uploads)
     submit_votes(simulation, range(4, 10))
     assert simulation.wait_for_round(1, 110).counted.keys() == set(range(4, 10))
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+@pytest.mark.parametrize("member_options", [{"accepts_inbound": False}, {"is_intermittent": True}])
+def test_servers_fetch_lost_labels_from_phones_that_suspect_them(server_count, member_options):
+    servers, peers = range(server_count), range(server_count + 4)
+    members = [build_member(i, **({} if i in servers else member_options)) for i in peers]
+    simulation = start_network(members, FIXED_RATES)
+    for _ in range(5):
+        run_round(simulation, peers)
+    simulation.scheduler.advance_time(3)  # until the last decision is fsynced
+    simulation.stop_peers(servers)
+    for server in servers:
+        simulation.nodes[server].storage.destroy_rows([Key(Table.LABELS, 3)])
+    simulation.scheduler.advance_time(30)  # until each phone suspects each server
+    simulation.start_peers(servers)
+
+    simulation.wait_for_catch_up(peers, 100)
+    assert run_round(simulation, peers).counted.keys() == set(peers)

@@ -309,6 +309,9 @@ class FailureDetector:
         # A peer that can send but not receive suspects everyone, and must not appear reachable.
         if not ping.is_suspected:
             self.record_message(sender)
+        elif not self._has_labels and self._is_server(self._index) and not self._is_server(sender):
+            # `sender` suspects this server until it has the labels. A pong makes `sender` a source.
+            self.send_ping(sender)
         self.delays.record_ping()
         request_id = None if ping.payload is None else ping.payload.request_id
         height, padding = self._get_height(), ping.padding and PADDING
