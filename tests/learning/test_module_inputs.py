@@ -138,3 +138,22 @@ def test_dtype_check_accepts_a_remainder_of_one_row_and_a_distant_probe(probe_co
     task = Task(probes, class_names=range(3))
     learner = adapter.TorchLearner(module, ROWS, range(3), task=task, evidence_radius=2)
     assert (learner.predict_vote(probes[-3:]) >= 0).tolist() == [True, True, last_token == 0]
+
+
+def test_dtype_check_accepts_a_module_that_scales_its_input_in_place():
+    """learn-255"""
+    module = torch.nn.Linear(3, 3)
+    module.register_forward_pre_hook(lambda _, inputs: inputs[0].float().div_(255))
+    task = Task(probes := np.full((33, 3), 200, np.uint8), class_names=range(3))
+    learner = adapter.TorchLearner(module, ROWS.astype(np.float32), range(3), task=task)
+    assert len(learner.predict_vote(probes)) == 33
+
+
+def test_dtype_is_selected_although_the_first_batch_has_a_distant_probe():
+    """learn-255"""
+    probes = np.zeros((64, 3), np.int16)
+    probes[5] = 1000
+    module = torch.nn.Sequential(torch.nn.Embedding(2, 1), torch.nn.Flatten())
+    task = Task(probes, class_names=range(3))
+    learner = adapter.TorchLearner(module, ROWS, range(3), task=task, evidence_radius=2)
+    assert np.flatnonzero(learner.predict_vote(probes) < 0).tolist() == [5]

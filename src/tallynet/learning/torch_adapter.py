@@ -228,8 +228,9 @@ class TorchLearner(FeatureLearner):
         for start in (*range(0, last_start, self._batch_size), last_start):
             logits, errors = [], []
             for inputs in (original, promoted):
+                batch = inputs[start : start + self._batch_size].clone()  # a module may change it
                 try:
-                    logits.append(self._evaluate_batch(inputs[start : start + self._batch_size]))
+                    logits.append(self._evaluate_batch(batch))
                 except ValueError as error:
                     errors.append(error)
             if not logits:
@@ -254,10 +255,12 @@ class TorchLearner(FeatureLearner):
 
         if features.dtype.kind == "f":
             return create_tensor(native_features, parameter.dtype)
-        for dtype in (None, torch.int64, parameter.dtype):
-            with contextlib.suppress(AssertionError, TypeError, ValueError):
-                self._evaluate_batch(create_tensor(native_features[: self._batch_size], dtype))
-                return create_tensor(native_features, dtype)
+        for start in range(0, max(1, len(features)), self._batch_size):  # one can have an outlier
+            batch = native_features[start : start + self._batch_size]
+            for dtype in (None, torch.int64, parameter.dtype):
+                with contextlib.suppress(AssertionError, TypeError, ValueError):
+                    self._evaluate_batch(create_tensor(batch, dtype))
+                    return create_tensor(native_features, dtype)
         return create_tensor(native_features, None)  # the caller reports the module's error
 
     def _evaluate_batch(self, inputs: torch.Tensor) -> torch.Tensor:
