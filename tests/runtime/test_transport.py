@@ -332,3 +332,18 @@ async def test_dial_that_is_aborted_as_it_connects_releases_its_descriptor_once(
     for _ in range(3):  # the loop closes the stream in its next iteration
         await asyncio.sleep(0)
     assert sockets[0].fileno() == -1
+
+
+@pytest.mark.xfail(strict=True, reason="vote-260: a dial is deferred behind a half-open one")
+@run_async
+async def test_half_open_dial_does_not_block_the_dial_of_the_remote_peer():
+    network = create_network(2)
+    first = await start_endpoint(network, 0, handshake_timeout_seconds=3_600)
+    second = await start_endpoint(network, 1, handshake_timeout_seconds=8)
+    with socket.create_server(("127.0.0.1", 0)) as server:  # never answers
+        first.members[1] = replace(first.members[1], port=server.getsockname()[1])
+        first.transport.connect_peer(1)
+        await wait_until(lambda: first.transport._links[1].dial.is_connected)
+        second.transport.send_frame(0, b"vote")
+        await wait_until(lambda: first.frames or second.failures)
+    assert first.frames == [(1, b"vote")]
