@@ -16,6 +16,7 @@ from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
     create_clients,
+    read_state,
     run_command,
     submit_votes,
     wait_until,
@@ -159,3 +160,28 @@ def test_round_stays_final_if_the_later_ones_are_discarded(cluster):
 
     with EmbeddedPeer(server_directory) as peer:
         assert peer.client.get_status().last_final_round == 1
+
+
+@pytest.mark.xfail(strict=True, reason="ret-241: the discarded rounds return without their votes")
+def test_discarded_rounds_that_phones_bring_back_keep_their_tallies(cluster):
+    run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
+    clients = create_clients(cluster)
+    for round_number in (1, 2, 3):
+        if round_number > 1:
+            submit_votes(clients, round_number)
+        for client in clients.values():
+            client.get_labels(round_number, HANG_TIMEOUT_SECONDS)
+    run_command("cluster", "stop", cluster.directory)
+    paths = [cluster.directory / f"peers/{index:04}" for index in SERVERS]
+    for path in paths:
+        damage_row(path / "state", Key(Table.LABELS, 2))
+        with EmbeddedPeer(path):  # it repairs the database
+            pass
+        run_command("cluster", "recover", cluster.directory, path, "--after-round=1")
+
+    run_command("cluster", "start", cluster.directory, "--no-wait")
+    wait_until(lambda: read_state(clients[0]) and clients[0].get_status().last_final_round == 3)
+    run_command("cluster", "recover", cluster.directory, paths[0], "--after-round=3")
+
+    tally = clients[0].get_tally(3, timeout=HANG_TIMEOUT_SECONDS)
+    assert tally.counts.sum() == PHONES.stop * PROBE_COUNT
