@@ -174,4 +174,4 @@ async def test_format_version_rises_with_the_first_commit(tmp_path):
     with contextlib.closing(open_storage(state_path, owner)) as storage:
         assert read_version() == 1
         await write_batch(storage, WriteBatch(ROWS, {}))
-        assert read_version() == 6
+        assert read_version() == 7

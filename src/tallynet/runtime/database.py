@@ -18,7 +18,7 @@ DATABASE_NAME = "peer.sqlite"
 MINIMUM_SQLITE_VERSION = (3, 36)  # `serialize`; UPSERT needs 3.24
 # A database of an earlier format is read as it is. Every commit writes the header, so the version
 # rises in the same transaction as the first row that an earlier release could misread.
-DATABASE_FORMAT_VERSION = 6
+DATABASE_FORMAT_VERSION = 7
 # The header is a row, not `PRAGMA user_version`, so that the checksum distinguishes a damaged
 # version number from a newer one. Every format version must keep this row readable.
 HEADER_KEY = (-1, 0, b"")

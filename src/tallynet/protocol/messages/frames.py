@@ -20,7 +20,7 @@ from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.relay import RelayChunk
 from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 
-WIRE_VERSION = 6
+WIRE_VERSION = 7
 LARGE_FRAME_BYTES = 3_000
 
 _MODULES = (cell_log, dispersal, history, links, membership, monitoring, relay, reports, tallying)
