@@ -50,7 +50,7 @@ def test_pages_named_in_python_files_exist():
     missing_pages = [
         f"{path}: {name}"
         for path in find_files("*.py")
-        for name in re.findall(r"\b(?:docs|journal)/[\w.-]+\.md", path.read_text("utf-8"))
+        for name in re.findall(r"\b(?:docs|journal/\w+)/[\w.-]+\.md", path.read_text("utf-8"))
         if not (REPOSITORY_ROOT / name).exists()
     ]
     assert missing_pages == []

@@ -3,7 +3,7 @@
 A merge covers one stripe of the rows, which depends only on the round number. A peer votes the
 fixed-point values of the rows that it changed most and abstains on the others, so the labels are
 each row's mean over the peers that changed it. Labels are values, not differences: a peer needs no
-earlier merge to apply one. journal/bridge.md compares the alternatives.
+earlier merge to apply one. journal/decisions/bridge.md compares the alternatives.
 """
 
 import bisect

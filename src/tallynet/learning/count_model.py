@@ -19,7 +19,7 @@ UNIGRAM_WEIGHT = 5
 BIGRAM_WEIGHT = 20
 TRIGRAM_DISCOUNT = 1
 # The total pseudo-count that labels add to one context. A weight per probe would erase slang,
-# because a frequent word has many probes. See journal/learning-count-model.md.
+# because a frequent word has many probes. See journal/decisions/learning-count-model.md.
 BIGRAM_LABEL_CAP = 1.5
 TRIGRAM_LABEL_CAP = 2.0
 BIGRAM_MASK = (1 << 2 * WORD_BITS) - 1
@@ -90,7 +90,7 @@ class CountModel:
         *,
         # Off by default: peers without evidence outvote those with it, and the largest language
         # takes the labels of all others. Turn it on only if all peers' data is alike.
-        # See journal/learning-count-model.md.
+        # See journal/decisions/learning-count-model.md.
         votes_on_every_probe: bool = False,
     ) -> None:
         if class_count > WORD_MASK + 1:

@@ -9,7 +9,7 @@ from tallynet.learning.neighbors import estimate_median_spacing, has_neighbor
 
 DEFAULT_EVIDENCE_RADIUS = 1.5
 # Lower values admit more labels of other languages, and higher values leave more probes without a
-# label. See journal/learning-abstention.md.
+# label. See journal/decisions/learning-abstention.md.
 MINIMUM_RELATIVE_FREQUENCY = 0.15
 
 

@@ -18,7 +18,7 @@ from tallynet.tally.vector import ABSTAIN
 
 PRIVATE_EPOCH_COUNT = 3
 # The pseudo-count of the word with the maximum logit. Private counts outweigh it, so labels and
-# merges cannot erase slang. See journal/learning-neural-model.md.
+# merges cannot erase slang. See journal/decisions/learning-neural-model.md.
 EMBEDDING_WEIGHT = 2
 
 

@@ -79,12 +79,12 @@ class Task(BaseTask):
     probe_count: int  # per round
     # Probes that each round replaces with the next rows of `probe_pool`. It adds up to 1.5 points
     # of accuracy, but is 0 because the count model's memory grows with the probes that it has seen.
-    # Raise it for a large fleet with memory to spare. See journal/learning-rotation.md.
+    # Raise it for a large fleet with memory to spare. See journal/decisions/learning-rotation.md.
     rotation_count: int
     class_names: tuple[str, ...]
     # Merges parameters between peers of one architecture. It adds 3 points of accuracy with 2,000
     # probes and 0.4 with 50,000, but is off because more probes gain more for fewer bytes. Set it
-    # if there is too little public data for more probes. See journal/bridge.md.
+    # if there is too little public data for more probes. See journal/decisions/bridge.md.
     bridge: Bridge | None
     column_names: tuple[str, ...]  # by default those of `probe_pool`, if it is a DataFrame
     minimum_label_votes: int  # a setting of the network, and not part of the digest

@@ -25,20 +25,20 @@ class Settings(Struct, frozen=True, kw_only=True):
     class_count: int = 32_000
     # The label of each of this many last probes is the rounded mean of its votes, not their
     # plurality. It is 0 because only a task with a bridge merges parameters; such a task supplies
-    # the value. See journal/bridge.md.
+    # the value. See journal/decisions/bridge.md.
     averaged_probe_count: int = 0
     straggler_timeout_seconds: float = 30.0
     quorum_percent: int = MINIMUM_QUORUM_PERCENT
     # Share of each cohort that a final round must include. It prevents a result that is skewed by
     # an absent cohort. It is 0 because one lost cohort would otherwise stall every round; raise it
-    # if voters do not abstain. See journal/cohort-minimum.md.
+    # if voters do not abstain. See journal/decisions/cohort-minimum.md.
     cohort_minimum_percent: int = 0
     retained_round_count: int = 100
     # Identifies the probes and the vocabulary. The protocol does not interpret it.
     task_digest: str = ""
     # 64 is about 10% faster and sends 8% less. It is not the default because a loss of 30% of the
     # peers is then 60 times likelier to cost an abort or a tally; use it where such losses do not
-    # happen. See journal/dispersal.md.
+    # happen. See journal/decisions/dispersal.md.
     holders_per_cell: int = 96
     merge_radix: int = 32
     gather_radix: int = 64
@@ -50,7 +50,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     # A round that has its quorum stays open until this share of the peers has voted, but at most
     # for `target_timeout_seconds`. A higher target includes more time zones in each round. It is
     # the quorum because it costs rounds; raise it if intermittent peers wake at different hours.
-    # See journal/target-participation.md.
+    # See journal/decisions/target-participation.md.
     target_participation_percent: int = MINIMUM_QUORUM_PERCENT
     target_timeout_seconds: float = 6 * 3_600.0
 

@@ -42,7 +42,8 @@ class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     listen_port: Annotated[int, Meta(ge=1, le=65_535)] | None = None
     key_orders: KeyOrders = ()  # they link the key that has signed `member` to the genesis
     # It bounds the labels on a phone's disk, at about 4 KB a round. It is unset because phones have
-    # the last copies if all servers are lost; set it where space matters. See journal/status.md.
+    # the last copies if all servers are lost; set it where space matters. See
+    # journal/decisions/status.md.
     retained_label_rounds: Annotated[int, Meta(ge=1)] | None = None
 
     def __post_init__(self) -> None:

@@ -14,7 +14,7 @@ from tallynet.runtime.connection import Connection
 from tallynet.runtime.hosts import is_local_address
 
 # Consecutive retransmission timeouts. TCP adapts their length to the round-trip time.
-# Lossy links often reach 2; see journal/address-changes.md.
+# Lossy links often reach 2; see journal/decisions/address-changes.md.
 STALLED_TIMEOUT_COUNT = 3
 # A connection with an acknowledgement this recent has survived whatever broke the stalled one.
 RECENT_ACKNOWLEDGEMENT_SECONDS = 1.0

@@ -2,7 +2,7 @@
 
 Outbound, only TCP's acknowledgements show a delay. They are no sign of life, because the kernel of
 a paused process sends them too. The monitor has no timer while no frame is in transit.
-See journal/hang-6-thin-links-collapse.md and journal/hang-63-pings-fill-a-thin-uplink.md.
+See journal/bugs/hang-6-thin-links-collapse.md and journal/bugs/hang-63-pings-fill-a-thin-uplink.md.
 """
 
 import asyncio

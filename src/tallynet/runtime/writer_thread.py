@@ -11,7 +11,7 @@ _Job = tuple[Callable[[], None], Callable[[Exception | None], None]]
 class WriterThread:
     """Unlike `run_in_executor`, it creates no futures, which were a quarter of a commit's CPU time.
 
-    journal/runtime-cost.md has the measurements.
+    journal/decisions/runtime-cost.md has the measurements.
     """
 
     def __init__(self) -> None:

@@ -1,6 +1,7 @@
 """Limits on what a phase of a run may cost. They catch storms and loops, not small regressions.
 
-The constants are at least five times the 99th percentile of seeds; see journal/one-simulator.md.
+The constants are at least five times the 99th percentile of seeds; see
+journal/decisions/one-simulator.md.
 """
 
 import contextlib

@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from tallynet.simulation.scheduler import Scheduler
 
-# `benchmarks/runtime_costs.py` measures these on real processes; see journal/sizing-model.md.
+# `benchmarks/runtime_costs.py` measures these on real processes; see
+# journal/decisions/sizing-model.md.
 STEP_SECONDS = 305e-6  # one wake-up of the event loop
 FRAME_SECONDS = 45e-6  # for the sender, and again for the receiver
 COMMIT_SECONDS = 970e-6

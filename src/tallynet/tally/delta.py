@@ -10,7 +10,7 @@ a label. The message of a part (entropy.py) has these streams:
 - 5, 6 (runs.py): for each miss, whether it is coded as a repeat of the previous one.
 - 7, 8 (dictionary.py): the class rank of each other miss.
 
-journal/codec.md has the gain of each.
+journal/decisions/codec.md has the gain of each.
 """
 
 from collections.abc import Sequence

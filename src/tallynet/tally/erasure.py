@@ -5,7 +5,7 @@ p(i), where p is the polynomial over GF(256) (modulus 0x11D) of degree below k t
 byte b of the k extended slices at the points 0 to k - 1. Fragments 0 to k - 1 are transmitted
 without the extension; a parity fragment is one byte longer than the longest slice.
 
-The reasons for not using a library are in journal/erasure-code.md.
+The reasons for not using a library are in journal/decisions/erasure-code.md.
 """
 
 from collections.abc import Mapping, Sequence

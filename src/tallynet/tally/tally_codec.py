@@ -12,7 +12,7 @@ A payload is a mode byte and a body. Both modes hold the entries in key order:
   counts - 2. Each of these three sequences is cut into 5 streams: column 0, and then quarters of
   the other entries.
 
-The voter count and the range are not in the payload. See journal/tally-encoding.md.
+The voter count and the range are not in the payload. See journal/decisions/tally-encoding.md.
 """
 
 from enum import IntEnum

@@ -2,7 +2,7 @@
 
 Hard labels alone would erase every word that won no election. So each target starts as the
 pretrained network's own distribution, and the labels replace a share of it that grows with their
-votes. journal/learning-distillation.md has the values that were tried.
+votes. journal/decisions/learning-distillation.md has the values that were tried.
 """
 
 from collections.abc import Iterator

@@ -32,7 +32,7 @@ class TrainingOptions(NamedTuple):
     epsilon: float = 1e-8
 
 
-# journal/learning-real-text.md has the values that were tried.
+# journal/decisions/learning-real-text.md has the values that were tried.
 PRETRAINING = TrainingOptions(5, 0.01, 128, dropout=0.1, weight_decay=0.1)
 MINIMUM_PRETRAINING_STEP_COUNT = 50
 FINE_TUNING = TrainingOptions(2, 0.004, 32, dropout=0.05, momentum=0.8, epsilon=1e-4)

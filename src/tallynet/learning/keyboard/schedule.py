@@ -1,8 +1,8 @@
 """The contexts that each round asks about.
 
 `Schedule` is integer arithmetic on the task and on the previous round's labels, so every peer
-derives the same probes. It is part of the task format. journal/learning-real-text.md has the
-alternatives.
+derives the same probes. It is part of the task format. journal/decisions/learning-real-text.md has
+the alternatives.
 """
 
 import functools

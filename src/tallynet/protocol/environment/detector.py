@@ -6,7 +6,7 @@ A suspicion changes who is asked, and never a result.
 
 A component that has a standby for a peer *probes* it instead. A probed peer is *overdue* after a
 few measured round trips, long before it is suspected. That moves work to the standby, and nothing
-else: no cell closes without an overdue voter. See journal/hedges.md.
+else: no cell closes without an overdue voter. See journal/decisions/hedges.md.
 
 Answering pings is not enough to keep a role. A peer is *impaired* if it lags (lagging_peers.py), or
 is suspected and owes the answer to a path check (path_checks.py). Its messages count as silence.

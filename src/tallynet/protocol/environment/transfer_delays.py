@@ -2,7 +2,7 @@
 
 The answers to many peers can *overload* an uplink by themselves. Longer timeouts do not end that,
 so its owner announces its delay in each pong, and both sides add it to the intervals of their
-pings and repeated requests. See journal/hang-63-pings-fill-a-thin-uplink.md.
+pings and repeated requests. See journal/bugs/hang-63-pings-fill-a-thin-uplink.md.
 """
 
 import math

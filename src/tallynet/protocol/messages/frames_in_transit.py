@@ -2,7 +2,7 @@
 
 The protocol repeats a request after a few seconds, and each repeat gets a full answer. On a link
 that needs longer for one answer, the copies would queue faster than they drain. See
-journal/slow-proposals.md.
+journal/decisions/slow-proposals.md.
 """
 
 from collections.abc import Callable

@@ -2,7 +2,7 @@
 
 A fragment is a few hundred bytes, so its packet, its TCP acknowledgement and the receiver's wake-up
 cost more than its data. A *delegate* with a fast link therefore collects several votes, and sends
-each holder one message for all of them. See journal/dispersal.md.
+each holder one message for all of them. See journal/decisions/dispersal.md.
 """
 
 import heapq

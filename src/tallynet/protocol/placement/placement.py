@@ -2,7 +2,7 @@
 
 A new placement moves most peers of a large fleet to another cell, so they must open new
 connections. It is therefore computed only at a *rebalance*, and the layouts in between replace
-the peers that have become unreachable. See journal/scale.md.
+the peers that have become unreachable. See journal/decisions/scale.md.
 """
 
 import math

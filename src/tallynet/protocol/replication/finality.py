@@ -1,4 +1,4 @@
-"""Whether the last decided round is final. See journal/min-1-minority-finalizes.md.
+"""Whether the last decided round is final. See journal/bugs/min-1-minority-finalizes.md.
 
 With intermittent peers, the acceptors can be a minority of the registry. A round that they have
 decided is therefore *unconfirmed*, and hidden from clients, until two further phases have ended:

@@ -3,7 +3,7 @@
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
 other one, and counts the slice too if that one is overdue or much slower. For large votes the links
-have no spare capacity, so the standby does nothing. See journal/hedges.md.
+have no spare capacity, so the standby does nothing. See journal/decisions/hedges.md.
 """
 
 import math

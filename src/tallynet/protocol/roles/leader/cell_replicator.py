@@ -32,7 +32,8 @@ from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
 
 # A leader that was late for a moment is preempted by its standby, which has given way again by
-# then. Every round of a large fleet has such a cell, and waits for it. See journal/scale-real.md.
+# then. Every round of a large fleet has such a cell, and waits for it. See
+# journal/decisions/scale-real.md.
 FIRST_BACKOFF_SECONDS = 0.25
 
 

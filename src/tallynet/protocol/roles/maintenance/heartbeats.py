@@ -2,7 +2,7 @@
 
 They keep an outbound-only peer connected to its parent, they carry heights, so that whichever side
 is behind finds out, and they count the reachable acceptors: each node reports those of its
-subtree, and the replies bring the root's count back down. See journal/status.md.
+subtree, and the replies bring the root's count back down. See journal/decisions/status.md.
 
 Partial links can split the tree between several roots. So a peer also sends copies to *backups*:
 to the next candidates of its parent if its server denies the quorum, and to a root that asks for

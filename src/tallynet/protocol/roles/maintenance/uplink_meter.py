@@ -7,7 +7,7 @@ samples to one target until three have the minimum of both times, and takes the 
 minima.
 
 A rate that contradicts the registry is reported with the next vote, and the next decision registers
-it. See journal/link-rates.md.
+it. See journal/decisions/link-rates.md.
 """
 
 import math

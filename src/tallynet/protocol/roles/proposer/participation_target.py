@@ -4,7 +4,7 @@ The timeout can be hours long, so its start must outlive the proposer. It is a U
 `Progress` brings to every server's disk, that reports bring back to a proposer that lacks it, and
 that an `Abort` passes to the next attempt. The earliest counts. A wrong clock changes only the
 length of the wait.
-See journal/target-participation.md.
+See journal/decisions/target-participation.md.
 """
 
 import math

@@ -3,7 +3,7 @@
 Each peer without a vote is assumed to vote at one constant rate, so their number decays
 exponentially. The rate is measured over the second half of the observed time. That leaves out the
 peers that were online when the round opened, and the reports that a new proposer receives at once.
-See journal/target-participation.md.
+See journal/decisions/target-participation.md.
 """
 
 import math

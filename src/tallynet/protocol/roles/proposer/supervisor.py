@@ -266,7 +266,7 @@ class Supervisor:
         """Have the missing outputs requested, and recomputed if their owners are gone.
 
         A side of a partition that cannot decide recomputes nothing: after the heal, the owners
-        still have their outputs. See journal/failure-detection.md.
+        still have their outputs. See journal/decisions/failure-detection.md.
         """
         now, unreachable = self._clock.now, self.unreachable - self.losses.refuted
         # If a peer of the layout is gone, some output will probably never be pushed. One that has

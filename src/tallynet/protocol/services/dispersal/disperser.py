@@ -40,7 +40,7 @@ from tallynet.tally.erasure import encode_fragments
 
 # Fragments go out over many connections at once, so TCP's congestion control does not limit their
 # sum. Dispersal is therefore paced by the registered uplink rate, and runs ahead of the link by at
-# most one burst. See journal/dispersal.md.
+# most one burst. See journal/decisions/dispersal.md.
 BURST_BYTES = 48_000
 BURST_SECONDS = 0.25
 # TCP repeats the last of several segments after two round trips (a tail loss probe), so large

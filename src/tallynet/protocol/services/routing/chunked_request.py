@@ -1,7 +1,7 @@
 """A relayed request in chunks, so that each node of the tree can forward a part before it has all.
 
 Incompressible labels take about a second for each level of the tree. In chunks, the levels work
-at the same time. See journal/label-delivery.md.
+at the same time. See journal/decisions/label-delivery.md.
 """
 
 from dataclasses import dataclass, field

@@ -4,7 +4,7 @@ With up to `merge_radix` cells, cell leaders and the proposer talk directly. Wit
 lie between them; see report_forwarder.py. Level 0 are the cell leaders, and the top level is the
 proposer. A node of level n serves a *group* of `merge_radix`**n consecutive cells. Any peer that is
 addressed serves a node, so a peer also sends down to whoever has reported to it: one working
-direction of each hop connects the two ends. See journal/report-tree.md.
+direction of each hop connects the two ends. See journal/decisions/report-tree.md.
 """
 
 from collections.abc import Iterator

@@ -42,7 +42,7 @@ from tallynet.tally.histogram import Tally, merge_tallies
 from tallynet.tally.vector import DecodeError
 
 # With more consumers for each count, as above 9 cells, the pings that probe them in advance delay
-# every round. A lost one is then found by the requests. See journal/scale-real.md.
+# every round. A lost one is then found by the requests. See journal/decisions/scale-real.md.
 MAX_PROBED_CONSUMER_COUNT = 3
 MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
 

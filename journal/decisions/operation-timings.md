@@ -4,7 +4,7 @@
 
 Only rounds had been timed. `benchmarks/operation_timings.py` now times each command and client call at 50,000 and 500,000
 probes, a restart, and a phone (256/1,000 kbit/s, 150 ms round trip) that has missed 1,000 rounds.
-[Performance](../docs/performance.md) has the current figures. The machine had 32 cores and a load of 20 to 60 from other work,
+[Performance](../../docs/performance.md) has the current figures. The machine had 32 cores and a load of 20 to 60 from other work,
 so a command's time varies by about 30%; the catch-up is bound by the link, and does not.
 
 No call is more than about linear in the probes. Two gaps were large.

@@ -55,7 +55,7 @@ It found six checks less strict than before. Each now has the correction that it
 
 | check | verdict | correction |
 | --- | --- | --- |
-| The script of ops-13 | Rejected: the workload fell from 1,000,000 to 131,072, and several keys still showed the bug. | The original script applies; see [ops-13](ops-13-large-index-memory.md). |
+| The script of ops-13 | Rejected: the workload fell from 1,000,000 to 131,072, and several keys still showed the bug. | The original script applies; see [ops-13](../bugs/ops-13-large-index-memory.md). |
 | `_check_stored_set` | It excused a missing removed voter in retained rounds too. | Only in expired rounds. |
 | Seeds with `is_handover` | 7% of the seeds lost their general faults, among them 908 and 21584 of `FAILED_SEEDS`. | `test_seeds.py` also runs each without the handover. |
 | The ideal server of `sleeping_fleet` | The old limit was impossible after min-1, but the new ideal, 7 rounds, was below the real 8. | A visit confirms for 5 s, the measured p99. The ideal is 8, and a pass needs 7 in place of 6. |
@@ -84,7 +84,7 @@ Another model that wrote none of the changes read each later change to an existi
 | check | verdict | correction |
 | --- | --- | --- |
 | A late vote in `test_restores.py` and `run_round_with_stragglers` | An immediate, false `round_closed` passed when injected, since the round then waits its whole timeout. | The refusal itself must come after that timeout. |
-| The expected failure of [min-51](min-51-running-phone-counts-as-silent.md) | The new partition test fails with both prototypes, as claimed. But a design is untried, so the old test is not shown to be wrong. | Keep the old test too, and the known issue. |
+| The expected failure of [min-51](../bugs/min-51-running-phone-counts-as-silent.md) | The new partition test fails with both prototypes, as claimed. But a design is untried, so the old test is not shown to be wrong. | Keep the old test too, and the known issue. |
 | `test_server_that_fails_after_its_repair_leaves_no_round_missing` | The restart moved to 60 s after the failure. | Also run the old timing, which passes. |
 
 It accepted the others:
@@ -98,7 +98,7 @@ It accepted the others:
 ## Verdicts after fa3cc59
 
 A model that wrote none of the changes read those up to 63a5793, and e1d24e1. No benchmark changed. Three old checks were wrong: they required a null
-status while a server that the margin needs was down ([ret-72](ret-72-disk-of-a-stopped-server.md)). Two of their replacements were looser:
+status while a server that the margin needs was down ([ret-72](../bugs/ret-72-disk-of-a-stopped-server.md)). Two of their replacements were looser:
 
 | check | verdict | correction |
 | --- | --- | --- |
@@ -118,7 +118,7 @@ A model that wrote none of the changes read those up to 6c0616e. No benchmark ch
 | check | verdict | correction |
 | --- | --- | --- |
 | `Maintenance._wait_for_repair` | Still looser: whole fleets were exempt. Of 52 seeds, the mutant failed 7. With the old check it fails 23, but the product itself fails 8 of those. | The status may name only a round whose running servers lack the margin. The mutant fails the other 15 and one more; the product passes 244 seeds. |
-| The cost test of learn-100 | Its first draft was right. The median hid 2 of 21 votes with no held-out text. | The draft is restored, and [learn-110](learn-110-new-messages-count-as-voted.md) fixed. |
+| The cost test of learn-100 | Its first draft was right. The median hid 2 of 21 votes with no held-out text. | The draft is restored, and [learn-110](../bugs/learn-110-new-messages-count-as-voted.md) fixed. |
 | The role of a `TunnelFrame`'s sender | A phone must be allowed, as an inner hop. But then no test showed that it cannot open a tunnel. | `test_only_a_tunnel_frame_between_two_servers_is_forwarded`, which fails without that rule. |
 
 It accepted the others:
@@ -126,7 +126,7 @@ It accepted the others:
 - **`test_only_equal_tally_requests_share_a_body`** needs a large tally, since a body of up to 256 KiB is not shared (api-100). Its assertion is the same.
 - **Stricter:** the former expected failures in `test_duels.py` and `test_tunnels.py`, with unchanged limits, and the second wipe in `test_silent_servers.py`.
 - **The new expected failures** hide no earlier test. Each of the 21 in the project fails for the reason that its entry states.
-  That of [vote-35](vote-35-refused-vector-takes-the-slot.md) shows the stall, but no correct fix could pass it, as its entry says.
+  That of [vote-35](../bugs/vote-35-refused-vector-takes-the-slot.md) shows the stall, but no correct fix could pass it, as its entry says.
 
 The same reader accepted the changes of others up to 324ab17:
 

@@ -62,7 +62,7 @@ In the runs in parentheses the link emulator fell behind, so the medians leave t
 | mean idle upload | 50 B/s | 20 B/s | met |
 
 A round is CPU-bound, so tallynet's and Flower's times both depend on the host's other tenants.
-journal/speed.md has the roofline, a round's timeline and what remains of each miss.
+journal/decisions/speed.md has the roofline, a round's timeline and what remains of each miss.
 
 ### Other cases at 1,000 peers (single runs)
 
@@ -219,7 +219,7 @@ These approximations make a large fleet fit one process:
 
 CPU time is the thread's own, so waiting for a core does not count. A busy host or a large heap still
 inflates it, by up to about 2 ×. That has little effect: at 1,000 peers, the steady p99 is 1.61 s with
-`--cpu-scale 0` and 1.78 s with 4. journal/scale.md lists the costs that grow
+`--cpu-scale 0` and 1.78 s with 4. journal/decisions/scale.md lists the costs that grow
 with the fleet.
 
 ## Fault simulator

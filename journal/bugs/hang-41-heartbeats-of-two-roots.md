@@ -42,4 +42,4 @@ A lost quorum shows 2 s later for each level of the tree.
 
 Servers at first also pinged a backup that they suspected, and two tests of `test_recovery.py` failed. Without these pings both pass. But
 `test_leader_redirects_no_fragment_while_the_first_holders_return` still failed if only their random draw was kept;
-[its cause](redirection-after-a-heal.md) was another one.
+[its cause](../decisions/redirection-after-a-heal.md) was another one.

@@ -1,6 +1,6 @@
 # A holder that left a partition moved the fragments of running holders
 
-- **Found by:** a developer, a model, while fixing [hang-41](hang-41-heartbeats-of-two-roots.md).
+- **Found by:** a developer, a model, while fixing [hang-41](../bugs/hang-41-heartbeats-of-two-roots.md).
 - **Symptom:** `test_leader_redirects_no_fragment_while_the_first_holders_return` saw redirections with 13 of 60 seeds. They cost only traffic.
 - **Cause:** They never came from the leader. A holder that had been cut off voted at the heal, still suspected the earlier candidates, and took
   the role. Redirections were delayed only for a peer that had been blocked while it led, and this one led only once half of the holders had answered.

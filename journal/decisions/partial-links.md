@@ -36,7 +36,7 @@ and cuts during the round.
 - In two, a delegate was reached by its voters, but reached too few holders. A voter now leaves its delegate after 15 s if
   the leader cannot reach it either, and after 60 s otherwise. A short timeout for both would add uploads to an overload. Both seeds pass.
 - In the other two, 3 of the 5 holders had partial links, so no majority of the cell was connected. The guarantees now name that condition.
-- **Since fixed as [vote-6](vote-6-abort-for-vote-that-is-not-lost.md):** with one-way cuts, one run had several aborts for a lost vote, and took 239 s. Probably a peer that hears 60% of the holders took
+- **Since fixed as [vote-6](../bugs/vote-6-abort-for-vote-that-is-not-lost.md):** with one-way cuts, one run had several aborts for a lost vote, and took 239 s. Probably a peer that hears 60% of the holders took
   their answers as proof, although the others held two fragments each; that was not confirmed. Refusing instead would make every
   holder rebuild each vote that is really lost.
 

@@ -19,8 +19,8 @@ Up to "What grows with N", the protocol was that of `a8ac6f0`, or of up to three
 | process | the fault simulator's `Process`; a new one | New. `Process` has no busy time, and draws its delays at random. `Scheduler` and `Storage` are reused. |
 | votes | a statistical imitation; the count model on the synthetic corpus | The count model. The layers keep `simulation` from importing `learning`, so the command passes the generator in. |
 
-The runtime's constants are rounded from journal/transport.md (19 to 22 µs for a frame each way in
-a burst, 56 to 72 µs alone, 0.75 ms for a connection) and journal/storage.md (0.31 to 0.46 ms for a
+The runtime's constants are rounded from journal/decisions/transport.md (19 to 22 µs for a frame each way in
+a burst, 56 to 72 µs alone, 0.75 ms for a connection) and journal/decisions/storage.md (0.31 to 0.46 ms for a
 commit). The 1 ms of an HTTP request and the 5 ms of an fsync are assumptions. No constant was
 fitted to the real runs.
 

@@ -1,6 +1,6 @@
 # hang-4: partial links stall a round although 60% of the peers are fully connected
 
-**Found by** the project's records ([partial-links.md](partial-links.md)); a model tester showed it on real processes.
+**Found by** the project's records ([partial-links.md](../decisions/partial-links.md)); a model tester showed it on real processes.
 
 **Symptom.** With one cell, a needed vote stayed pending for over 500 s. With two cells, an abort every 30 s kept the same cells.
 

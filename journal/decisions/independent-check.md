@@ -2,7 +2,7 @@
 
 The protocol's own tests share code and assumptions with it, and one machine cannot lose power. So
 `benchmarks/hosts/` was written from the documented promises, and its checker uses no `tallynet`
-code. [benchmarks/README.md](../benchmarks/README.md#checks) has the method, and [measurements-0.1.0.md](measurements-0.1.0.md) the figures.
+code. [benchmarks/README.md](../../benchmarks/README.md#checks) has the method, and [measurements-0.1.0.md](measurements-0.1.0.md) the figures.
 
 ## Decisions
 

@@ -2,7 +2,7 @@
 
 ## First series
 
-Every run, in order, on 32 otherwise idle virtual cores. [Performance](../docs/performance.md#method) has the method.
+Every run, in order, on 32 otherwise idle virtual cores. [Performance](../../docs/performance.md#method) has the method.
 The plan was three alternate runs of every system. A live-fleet run takes 4 to 7 minutes and the machines were
 available for 70, so only `live_fleet` ran three times, on three successive commits.
 
