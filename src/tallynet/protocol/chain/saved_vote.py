@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id, is_id_of_vote
 from tallynet.protocol.records.serialization import decode_value
 
 
@@ -27,7 +27,9 @@ def read_own_vote_id(disk: Disk, round_number: int, height: int) -> VoteId | Non
     return None if saved is None else get_vote_id(saved.digest)
 
 
-def find_admitted_attempt(disk: Disk, heights: range, vote_id: VoteId) -> int:
-    """Return the last attempt that admitted `vote_id`, or 0. `heights` starts at attempt 1."""
-    admitted = (h for h in reversed(heights) if disk.read_row(Key(Table.ADMISSION, h)) == vote_id)
-    return next((height - heights.start + 1 for height in admitted), 0)
+def find_admitted_attempt(disk: Disk, heights: range, vote_digest: bytes) -> int:
+    """Return the last attempt that admitted that vector, or 0. `heights` starts at attempt 1."""
+    for height in reversed(heights):
+        if is_id_of_vote(disk.read_row(Key(Table.ADMISSION, height)), vote_digest):
+            return height - heights.start + 1
+    return 0

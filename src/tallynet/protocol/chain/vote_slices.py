@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Mapping, Sequence
 
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.cell_log import VoteId, is_id_of_vote
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT, decode_fragments
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
@@ -16,7 +16,7 @@ def decode_vote(codec: VectorCodec, slices: Sequence[bytes], vote_id: VoteId) ->
         vector = codec.decode_slices(slices)
     except DecodeError:
         return None
-    return vector if get_vote_id(compute_vector_digest(vector)) == vote_id else None
+    return vector if is_id_of_vote(vote_id, compute_vector_digest(vector)) else None
 
 
 def rebuild_slices(

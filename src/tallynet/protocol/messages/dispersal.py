@@ -8,7 +8,7 @@ from tallynet.consensus.messages import Ballot, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.messages.base import AttemptMessage
-from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.cell_log import NewVoteId, VoteId
 from tallynet.protocol.records.progress import Progress, UnixTime
 
 FragmentKey = tuple[int, VoteId, int]  # voter, vote id, fragment index
@@ -28,7 +28,7 @@ class AdmitRequest(AttemptMessage, tag=11):
     Without `vote_id`, the sender only knows of admitted votes that need a leader.
     """
 
-    vote_id: VoteId | None
+    vote_id: NewVoteId | None
     uplink_kbps: Natural = 0
     # The sender may have forgotten another vector, so it uploads this one only after `SlotFree`.
     is_slot_unknown: bool = False
@@ -52,10 +52,10 @@ class Admission(AttemptMessage, tag=12):
 class Upload(AttemptMessage, tag=13):
     """The sender's vote, for the receiver to disperse."""
 
-    vote_id: VoteId
+    vote_id: NewVoteId
     slices: list[bytes]
     # With it, `slices` is a single one, coded against that earlier upload of the sender.
-    base_id: VoteId | None = None
+    base_id: NewVoteId | None = None
 
 
 class UploadRequest(AttemptMessage, tag=14):

@@ -10,8 +10,12 @@ from msgspec import Meta, Struct
 from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 
-# The first 8 bytes of a vote's digest. It tells apart two vectors of one voter in one attempt.
-VoteId = Annotated[bytes, Meta(min_length=8, max_length=8)]
+# A vote id is a prefix of the vote's digest, and tells apart two vectors of one voter. That voter
+# chooses both, so a collision must cost 2**80 hashes. See journal/bugs/trust-2-short-vote-ids.md.
+VOTE_ID_BYTES = 20
+FORMAT_6_VOTE_ID_BYTES = 8  # of the votes that formats 1 to 6 have stored; checksums cover them
+VoteId = Annotated[bytes, Meta(min_length=FORMAT_6_VOTE_ID_BYTES, max_length=VOTE_ID_BYTES)]
+NewVoteId = Annotated[bytes, Meta(min_length=VOTE_ID_BYTES, max_length=VOTE_ID_BYTES)]
 Admissions = dict[PeerIndex, VoteId]  # by voter
 
 _CHECKSUM_MODULUS = 2**62
@@ -99,13 +103,21 @@ def count_exclusive_holders(holder_count: int) -> int:
     return holder_count - holder_count // 3
 
 
-def get_vote_id(vote_digest: bytes) -> VoteId:
-    return vote_digest[:8]
+def get_vote_id(vote_digest: bytes) -> NewVoteId:
+    """Return the id of a new vote. Compare a stored id with `is_id_of_vote`."""
+    return vote_digest[:VOTE_ID_BYTES]
+
+
+def is_id_of_vote(vote_id: VoteId | None, vote_digest: bytes) -> bool:
+    """Return whether `vote_id`, of any format, names the vector that has `vote_digest`."""
+    return vote_id in (vote_digest[:VOTE_ID_BYTES], vote_digest[:FORMAT_6_VOTE_ID_BYTES])
 
 
 def combine_vote_ids(vote_ids: Sequence[VoteId]) -> VoteId:
     """Return a checksum of `vote_ids`. That of a single id is the id."""
-    return vote_ids[0] if len(vote_ids) == 1 else hashlib.sha256(b"".join(vote_ids)).digest()[:8]
+    if len(vote_ids) == 1:
+        return vote_ids[0]
+    return hashlib.sha256(b"".join(vote_ids)).digest()[:VOTE_ID_BYTES]
 
 
 def compute_closed_set_checksum(closed_set: Admissions) -> int:

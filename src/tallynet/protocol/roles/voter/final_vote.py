@@ -5,7 +5,7 @@ from tallynet.protocol.chain.saved_vote import find_admitted_attempt, read_saved
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.interface import Key, Table, VoteResult, VoteState
-from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.protocol.records.cell_log import get_vote_id, is_id_of_vote
 from tallynet.protocol.records.decision import Decision, Final
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.voter.voter import Vote
@@ -23,9 +23,8 @@ def check_final_vote(
     freshness: Freshness,
 ) -> VoteResult:
     """Compare `vote` with the closed set: the disk may have lost the vector that counted."""
-    vote_id = get_vote_id(vote.digest)
     aborted_heights = range(decision.height - decision.attempt + 1, decision.height)
-    earlier_attempt = find_admitted_attempt(disk, aborted_heights, vote_id)
+    earlier_attempt = find_admitted_attempt(disk, aborted_heights, vote.digest)
     if not all(disk.is_synced(Table.ADMISSION, height) for height in aborted_heights):
         disk.call_after_sync(outbox.notify_progress)
         return VoteResult(VoteState.PENDING)
@@ -49,6 +48,6 @@ def check_final_vote(
     if not disk.is_synced(Table.ADMISSION, decision.height):  # a crash would undo the answer
         disk.call_after_sync(outbox.notify_progress)
         return VoteResult(VoteState.PENDING, earlier_attempt)
-    if counted_id == vote_id:
+    if is_id_of_vote(counted_id, vote.digest):
         return VoteResult(VoteState.ACKNOWLEDGED, decision.attempt)
     return earlier or VoteResult(VoteState.ALREADY_VOTED)

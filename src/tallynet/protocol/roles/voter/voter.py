@@ -32,7 +32,7 @@ from tallynet.protocol.messages.dispersal import (
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import VoteId, get_vote_id
+from tallynet.protocol.records.cell_log import VoteId, get_vote_id, is_id_of_vote
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.voter.uploader import Uploader
@@ -91,7 +91,7 @@ class Voter:
         self._saved = saved = read_saved_vote(disk, epoch.round_number)
         if saved is not None and saved.height != epoch.height:
             admitted_id = disk.read_row(Key(Table.ADMISSION, saved.height))
-            if admitted_id not in (None, get_vote_id(saved.digest)):
+            if admitted_id is not None and not is_id_of_vote(admitted_id, saved.digest):
                 self._saved = None  # it was displaced, and so may have been refused
         # A vote of this height was sent before a restart. The leader asks if fragments are missing.
         self._should_disperse = self._saved is None or self._saved.height != epoch.height
@@ -113,24 +113,24 @@ class Voter:
         self._codec.prepare_slices(self._cell.slice_count)
 
     def submit_vote(self, vote: Vote) -> VoteResult:
-        vote_id = get_vote_id(vote.digest)
+        is_admitted = is_id_of_vote(self.admitted_id, vote.digest)
         if self._saved is None:
-            if (refusal := self._find_refusal(vote_id)) is not None:
+            if (refusal := self._find_refusal(vote.digest)) is not None:
                 return VoteResult(refusal)
             self._detector.adopt_suspicions(self._absent)
             self._save_vote(vote)
             self.check_timeouts()
         assert self._saved is not None
-        if self.admitted_id == vote_id and vote.digest != self._saved.digest:
+        if is_admitted and vote.digest != self._saved.digest:
             # It was sent before the disk was lost. Only a saved vote is resubmitted after an abort.
             self._save_vote(vote)
         is_synced = self._is_admission_synced and self._synced_digest == vote.digest
-        if self.admitted_id == vote_id and is_synced:
+        if is_admitted and is_synced:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
-        is_displaced = self._is_admission_confirmed and self.admitted_id != vote_id
+        is_displaced = self._is_admission_confirmed and not is_admitted
         if vote.digest != self._saved.digest or is_displaced:
             return VoteResult(self._classify_other_vector())
-        return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote_id))
+        return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
 
     @property
     def _is_admission_confirmed(self) -> bool:
@@ -143,23 +143,23 @@ class Voter:
         status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
         return status is AcceptorStatus.FRESH
 
-    def _may_upload(self, vote_id: VoteId) -> bool:
-        return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(vote_id))
+    def _may_upload(self, digest: bytes) -> bool:
+        return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(digest))
 
-    def _find_earlier_attempt(self, vote_id: VoteId) -> int:
-        return find_admitted_attempt(self._disk, self._epoch.aborted_heights, vote_id)
+    def _find_earlier_attempt(self, digest: bytes) -> int:
+        return find_admitted_attempt(self._disk, self._epoch.aborted_heights, digest)
 
-    def _find_refusal(self, vote_id: VoteId) -> VoteState | None:
+    def _find_refusal(self, digest: bytes) -> VoteState | None:
         """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
         heights = self._epoch.aborted_heights
         admitted = [h for h in heights if self._disk.read_row(Key(Table.ADMISSION, h)) is not None]
-        if self._find_earlier_attempt(vote_id):
+        if self._find_earlier_attempt(digest):
             return None
         if not admitted:  # holders may carry a saved vote over although its slices are damaged
             saved = read_saved_vote(self._disk, self._epoch.round_number)
-            is_other = saved is not None and get_vote_id(saved.digest) != vote_id
+            is_other = saved is not None and saved.digest != digest
             return VoteState.ALREADY_VOTED if is_other and self._is_fresh else None
-        # An attempt before those may have admitted `vote_id` from a disk that is lost.
+        # An attempt before those may have admitted `digest` from a disk that is lost.
         is_certain = self._is_fresh or admitted[0] == heights.start
         return VoteState.ALREADY_VOTED if is_certain else VoteState.UNKNOWN
 
@@ -202,7 +202,8 @@ class Voter:
             self._answer = (sender, self._detector.get_session(sender), reminder_time)
             self._retries = self._detector.create_retries()
         self._outbox.notify_progress()
-        if self._saved and admission.vote_id not in (None, get_vote_id(self._saved.digest)):
+        vote_id, saved = admission.vote_id, self._saved
+        if saved and vote_id is not None and not is_id_of_vote(vote_id, saved.digest):
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
 
     def handle_free_slot(self, sender: int, _: SlotFree) -> None:
@@ -233,21 +234,21 @@ class Voter:
         if self._is_request_suspended():
             return
         self._clock.schedule_tick()
-        vote_id = get_vote_id(self._saved.digest)
+        digest = self._saved.digest
         # The detector ignores a report about a leader that it has just heard, so that is probed.
         is_replaced = self._cell.get_first_leader(height) in self._absent
         wait_start = self._view_time if is_replaced and not self._is_answered else None
         leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
         if leader is not None:
-            self._request_admission(None, leader, vote_id)
+            self._request_admission(None, leader, digest)
         for other in () if self._is_answered else self._select_other_leaders(leader):
             if other != leader:
-                self._request_admission(other, other, vote_id)
+                self._request_admission(other, other, digest)
         if self._uploader.is_blocked and not self._is_answered and leader != self._index:
             # As a leader, it tells the proposer which holders it misses.
-            self._request_admission(self._index, self._index, vote_id)
-        if self._should_disperse and not self._is_answered and self._may_upload(vote_id):
-            self._uploader.ensure_upload(vote_id, self._saved.slices, self._vector)
+            self._request_admission(self._index, self._index, digest)
+        if self._should_disperse and not self._is_answered and self._may_upload(digest):
+            self._uploader.ensure_upload(get_vote_id(digest), self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:
         """Return the active leaders and, if `leader` has long reported no quorum, a backup.
@@ -265,15 +266,16 @@ class Voter:
         )
         return others if backup is None else others | PeerSet.from_indices([backup])
 
-    def _request_admission(self, key: int | None, leader: int, vote_id: VoteId) -> None:
+    def _request_admission(self, key: int | None, leader: int, digest: bytes) -> None:
         delay = self._timing.admission_retry_delay_seconds
         delay += self._detector.delays.get_overload_delay(leader)
         if self._retries.should_transmit(key, leader, delay):
-            uplink_kbps, is_slot_unknown = (
+            request = AdmitRequest(
+                self._epoch.height,
+                get_vote_id(digest),
                 self._get_measured_uplink(),
-                not self._may_upload(vote_id),
+                is_slot_unknown=not self._may_upload(digest),
             )
-            request = AdmitRequest(self._epoch.height, vote_id, uplink_kbps, is_slot_unknown)
             self._outbox.send_message(leader, request)
 
     def _is_request_suspended(self) -> bool:

@@ -10,7 +10,13 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.tallying import ClosedSetRequest
-from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.cell_log import (
+    FORMAT_6_VOTE_ID_BYTES,
+    VOTE_ID_BYTES,
+    Admissions,
+    VoteId,
+    compute_closed_set_checksum,
+)
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
 
 
@@ -55,8 +61,11 @@ class VoteIdCollector:
     def collect_ids(self) -> Admissions | None:
         """Return the verified closed set, or request the missing ids and return None."""
         if len(self._vote_ids) == len(self._voters):
-            if compute_closed_set_checksum(self._vote_ids) == self._checksum:
-                return dict(self._vote_ids)
+            # A voter without its admission row does not know the format of the counted id.
+            for length in (VOTE_ID_BYTES, FORMAT_6_VOTE_ID_BYTES):
+                closed_set = {voter: item[:length] for voter, item in self._vote_ids.items()}
+                if compute_closed_set_checksum(closed_set) == self._checksum:
+                    return closed_set
             self._vote_ids.clear()  # a voter has another vector than the counted one, for now
         now = self._clock.now
         self._deadline = min(self._deadline, now + self._timing.ping_timeout_seconds)

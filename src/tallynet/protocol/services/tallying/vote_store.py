@@ -32,7 +32,7 @@ from tallynet.protocol.records.cell_log import (
     Admissions,
     VoteId,
     compute_closed_set_checksum,
-    get_vote_id,
+    is_id_of_vote,
 )
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
@@ -322,7 +322,7 @@ class VoteStore:
             fragments = sorted(fragments)[: self.get_voter_cell(voter).slice_count]
         is_own = voter == self._environment.identity.index and self.custody.is_final
         saved = read_saved_vote(self._disk, self.epoch.round_number) if is_own else None
-        has_vote = saved is not None and get_vote_id(saved.digest) == vote_id
+        has_vote = saved is not None and is_id_of_vote(vote_id, saved.digest)
         heights = (self._history.height, self.epoch.height)
         is_source = has_vote and not (
             fragments or self._environment.identity.certificate.is_dialable
