@@ -2,9 +2,10 @@
 
 import bisect
 from array import array
-from collections.abc import Mapping
-from dataclasses import dataclass
-from functools import lru_cache, reduce
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import cached_property, lru_cache, partial, reduce
+from itertools import chain
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.reachability import RecentReachability
@@ -17,13 +18,29 @@ from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.placement.layout import Layout, build_layout
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Decision, Final, Position
+from tallynet.protocol.records.batch import Batch
+from tallynet.protocol.records.decision import (
+    BOOTSTRAP_HEIGHT,
+    Abort,
+    Checkpoint,
+    Decision,
+    Final,
+    Position,
+)
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.ledger import (
+    Ledger,
+    apply_decision,
+    build_final_batch,
+    compute_ledger,
+    list_batches,
+)
 from tallynet.protocol.records.registry import Registry, build_registry
 from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_rates
 
 CHAIN_TAG_BYTES = 4  # two chains have the same tag at one height in 4 billion
 CACHED_TAG_COUNT = 8
+CACHED_LEDGER_COUNT = 4  # of final rounds
 CACHED_DECISION_COUNT = 4  # the last ones, and the one that started the placement
 
 
@@ -33,7 +50,7 @@ def compute_chain_tag(decision_hash: bytes) -> int:
 
 @dataclass(frozen=True)
 class Epoch:
-    """The fixed facts of one height, that is, of one attempt."""
+    """The fixed facts of one height. An attempt has one more height for each checkpoint."""
 
     height: int
     previous_hash: bytes
@@ -43,8 +60,16 @@ class Epoch:
     layout: Layout
     graph: TaskGraph
     placement_height: int  # the first height with this layout's placement
-    earlier_quorum_time: float | None  # the Unix time at which an aborted attempt had its quorum
+    earlier_quorum_time: float | None  # the Unix time at which an earlier height had its quorum
     incarnations: Mapping[int, int]  # by acceptor: the one that the previous decision names
+    round_height: int  # the first height of the round
+    attempt_height: int  # the first height of the attempt
+    _load_ledger: Callable[[], Ledger] = field(compare=False, repr=False)
+
+    @cached_property
+    def ledger(self) -> Ledger:
+        """The round's ledger before this height's decision."""
+        return self._load_ledger()
 
     @property
     def names_incarnations(self) -> bool:
@@ -54,7 +79,7 @@ class Epoch:
     @property
     def aborted_heights(self) -> range:
         """The heights of the round's earlier attempts. The range starts at its first attempt."""
-        return range(self.height - self.attempt + 1, self.height)
+        return range(self.round_height, self.attempt_height)
 
     @property
     def position(self) -> Position:
@@ -69,7 +94,7 @@ class Epoch:
 
 
 class History:
-    """Reads old decisions from the disk. Only an abort or a rebalance adds an integer in memory."""
+    """Reads old decisions from the disk. A `Final` adds to the memory only if it rebalances."""
 
     def __init__(
         self, genesis: Genesis, disk: Disk, absence_seconds: float = Timing.repair_delay_seconds
@@ -83,7 +108,11 @@ class History:
         self.unsigned_leaving_peers = NO_PEERS
         self._genesis = genesis
         self._disk = disk
-        self._aborted_rounds = array("q")  # the round of each abort
+        self._ledger = Ledger(0)  # of the open round
+        self._continued_rounds = array("q")  # the round of each abort and checkpoint
+        self._attempt_heights = array("q", [BOOTSTRAP_HEIGHT])  # and each height after an abort
+        self._sum_heights: dict[int, int] = {}  # by retained round: of its last recorded sum
+        self._get_final_ledger = lru_cache(maxsize=CACHED_LEDGER_COUNT)(self._compute_final_ledger)
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._removal_heights: dict[int, int] = {}  # by removed peer
@@ -108,11 +137,11 @@ class History:
         return self._reachability.peers
 
     def get_last_height(self, round_number: int) -> int:
-        """Return the height of the round's last attempt so far. The bootstrap is round 0."""
-        return BOOTSTRAP_HEIGHT + round_number + bisect.bisect(self._aborted_rounds, round_number)
+        """Return the round's last height so far. The bootstrap is round 0."""
+        return BOOTSTRAP_HEIGHT + round_number + bisect.bisect(self._continued_rounds, round_number)
 
     def list_heights(self, round_number: int) -> range:
-        """Return the heights of the attempts of a round that is final or current."""
+        """Return the heights of a round that is final or current."""
         last_height = self.get_last_height(round_number)
         return range(self.get_last_height(round_number - 1) + 1, last_height + 1)
 
@@ -124,6 +153,26 @@ class History:
         decision = self.get_decision(self.get_last_height(round_number))
         assert isinstance(decision.outcome, Final)
         return decision, decision.outcome
+
+    def get_ledger(self, round_number: int) -> Ledger:
+        """Return that of the open round or a final one. An expired round's sum is left out."""
+        if round_number == self._ledger.round_number:
+            return self._ledger
+        return self._get_final_ledger(round_number, self._sum_heights.get(round_number, 0))
+
+    def find_batch(self, round_number: int, voter: int) -> Batch | None:
+        """Return the batch that has listed `voter`, also if it is in the sum. None if unlisted."""
+        ledger = self.get_ledger(round_number)
+        if voter not in ledger.voters:
+            return None
+        heights = reversed(self.list_heights(round_number))
+        outcomes = (self.get_decision(height).outcome for height in heights if height < self.height)
+        batches = chain(ledger.batches, chain.from_iterable(map(list_batches, outcomes)))
+        if (batch := next((item for item in batches if voter in item.voters), None)) is not None:
+            return batch
+        decision, final = self.get_final(round_number)
+        earlier = self._compute_ledger(round_number, decision.height)
+        return build_final_batch(earlier, decision.height, final)
 
     def read_removal(self, peer: int) -> Removal:
         """Return the operator's order for `peer`, which a decision has removed."""
@@ -169,14 +218,38 @@ class History:
             placement_height = heights[bisect.bisect(heights, height) - 1]
             rebalance, leaving = self.get_decision(placement_height - 1), previous.leaving
             placed, version = rebalance.reachable - rebalance.leaving, rebalance.placement_version
-            had_quorum = isinstance(previous.outcome, Abort) and previous.quorum_age_ms > 0
+            had_quorum = previous.round_number == position.round_number and previous.quorum_age_ms
             quorum_time = previous.quorum_time if had_quorum else None
         layout = build_layout(
             settings, build_placement(settings, registry, placed, version), reachable, leaving
         )
         graph = build_task_graph(settings, layout)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
-        return Epoch(*position, registry, layout, graph, placement_height, quorum_time, dict(named))
+        round_height = self.list_heights(position.round_number).start
+        attempt_height = self._attempt_heights[bisect.bisect(self._attempt_heights, height) - 1]
+        return Epoch(
+            *position,
+            registry,
+            layout,
+            graph,
+            placement_height,
+            quorum_time,
+            dict(named),
+            round_height,
+            max(round_height, attempt_height),
+            partial(self._compute_ledger, position.round_number, height),
+        )
+
+    def _compute_ledger(self, round_number: int, height: int) -> Ledger:
+        if height == self.height:
+            return self._ledger
+        heights = range(self.list_heights(round_number).start, height)
+        return compute_ledger(round_number, map(self.get_decision, heights))
+
+    def _compute_final_ledger(self, round_number: int, sum_height: int) -> Ledger:
+        heights = self.list_heights(round_number)
+        later_heights = [sum_height] if sum_height >= heights.stop else []
+        return compute_ledger(round_number, map(self.get_decision, [*heights, *later_heights]))
 
     def _load_decision(self, height: int) -> Decision:
         decision = self.read_decision(height)
@@ -203,8 +276,15 @@ class History:
             self.last_final_round += 1
             self._aborted_layouts.clear()
             self.needs_confirmations = decision.needs_confirmations
-        elif isinstance(decision.outcome, Abort):
-            self._aborted_rounds.append(decision.round_number)
+        if isinstance(decision.outcome, Abort | Checkpoint):
+            self._continued_rounds.append(decision.round_number)
+            self._ledger = apply_decision(self._ledger, decision)
+        else:
+            self._ledger = Ledger(decision.round_number + 1)
+        if isinstance(decision.outcome, Abort):
+            self._attempt_heights.append(decision.height + 1)
+        self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
+        self._sum_heights.pop(self.first_retained_round - 1, None)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
         for removal in decision.removals:

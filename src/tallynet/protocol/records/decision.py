@@ -1,5 +1,6 @@
 """The records of the hash chain. Their encoding is part of the disk and wire formats."""
 
+import enum
 import hashlib
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from tallynet.consensus.messages import Incarnations, Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.hashed_record import HashedRecord
+from tallynet.protocol.records.batch import Batch, Release, Sum
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import Uplinks
@@ -31,15 +33,48 @@ class Bootstrap(Struct, frozen=True, array_like=True, tag=0):
 
 
 class Final(Struct, frozen=True, array_like=True, tag=1):
-    participants: PeerSet
+    participants: PeerSet  # the listed voters, and those of this height's closed sets
     labels_digest: bytes
     tally_digest: bytes
     closed_set_checksums: tuple[Natural, ...]  # by cell; see `compute_closed_set_checksum`
     count_exponents_digest: bytes = b""  # empty if `minimum_label_votes` is 1
 
 
+class AbortCause(enum.IntEnum):
+    """Part of the disk format: never renumber."""
+
+    UNSPECIFIED = 0  # formats 1 to 6 have only the sentence
+    BLOCKED_CELL = 1
+    LOST_VOTES = 2
+    TALLY_TIMEOUT = 3
+    RECOVERY = 4
+    LOST_LABELS = 5
+    LOST_SUM = 6
+    MEMBERSHIP = 7
+    RENEWAL = 8
+    RETURNED_SERVERS = 9
+
+
 class Abort(Struct, frozen=True, array_like=True, tag=2):
-    reason: str
+    """Ends the attempt. It is the only decision that unlists voters."""
+
+    reason: str  # for display; the protocol reads only `cause`
+    cause: AbortCause = AbortCause.UNSPECIFIED
+    batch: Batch | None = None  # the cells of this height that it keeps; None releases them all
+    recovered: tuple[Batch, ...] = ()
+    released: tuple[Release, ...] = ()
+    drops_sum: bool = False
+    returned_servers: PeerSet = NO_PEERS  # with the cause `RETURNED_SERVERS`
+
+
+class Checkpoint(Struct, frozen=True, array_like=True, tag=3):
+    """Ends the height, but not the attempt: the closed sets of all cells become a batch."""
+
+    batch: Batch
+    recovered: tuple[Batch, ...] = ()  # votes of released cells, from earlier heights
+
+
+Outcome = Bootstrap | Final | Abort | Checkpoint
 
 
 class Decision(HashedRecord, frozen=True, array_like=True):
@@ -47,7 +82,7 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     previous_hash: bytes
     round_number: Natural  # 0 for `Bootstrap`
     attempt: Natural
-    outcome: Bootstrap | Final | Abort
+    outcome: Outcome
     # The remaining fields fix the registry and the layout of the next height.
     reachable: PeerSet
     joins: tuple[Member, ...] = ()
@@ -69,6 +104,11 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     incarnations: Incarnations = ()
     is_recovery: bool = False  # the operator's order, not a quorum, has chosen it
     needs_confirmations: bool = False  # whether its `Final` waits for them; see `Finality`
+    stored: tuple[Sum, ...] = ()  # of this round or of final ones; their keepers have fsynced them
+    resets_codec: bool = False  # until the next `Final`, votes and labels have no reference
+    # Both are reserved: an acceptor refuses any other value than the default.
+    cluster_version: Natural = 0  # the protocol version from the next height on; 0 keeps it
+    settings_order: bytes = b""
 
     @property
     def changes_registry(self) -> bool:
@@ -77,8 +117,8 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     @property
     def is_rebalance(self) -> bool:
         """Whether the next height has a new placement."""
-        is_final = isinstance(self.outcome, Final)
-        return self.is_rebalance_requested or self.changes_registry or not is_final
+        is_implied = isinstance(self.outcome, Bootstrap | Abort)
+        return self.is_rebalance_requested or self.changes_registry or is_implied
 
     @property
     def quorum_time(self) -> float | None:
@@ -88,10 +128,9 @@ class Decision(HashedRecord, frozen=True, array_like=True):
         return max(0, self.proposed_unix_ms - self.quorum_age_ms) / 1000
 
     def compute_next_position(self) -> Position:
-        if isinstance(self.outcome, Abort):
-            return Position(
-                self.height + 1, self.compute_hash(), self.round_number, self.attempt + 1
-            )
+        if isinstance(self.outcome, Abort | Checkpoint):
+            attempt = self.attempt + isinstance(self.outcome, Abort)
+            return Position(self.height + 1, self.compute_hash(), self.round_number, attempt)
         return Position(self.height + 1, self.compute_hash(), self.round_number + 1, 1)
 
     def check_position(self, expected: Position) -> None:

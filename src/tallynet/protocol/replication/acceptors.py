@@ -159,6 +159,8 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a peer joins with an index that is already used")
         if any(map(epoch.registry.names_other_key, decision.removals + decision.accepted_removals)):
             raise RemoteProtocolError("a removal names another key than the registered one")
+        if decision.cluster_version or decision.settings_order:
+            raise RemoteProtocolError("the decision sets cluster_version or settings_order")
         if not isinstance(outcome, Final):
             return None
         if len(outcome.closed_set_checksums) != len(epoch.layout.cells):

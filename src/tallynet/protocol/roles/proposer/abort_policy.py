@@ -6,7 +6,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, AbortCause, Bootstrap
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
@@ -18,6 +18,15 @@ RECOVERY_GROWTH_PERCENT = 2
 MAX_TIMEOUT_DOUBLING_COUNT = 5
 # Later attempts end before wiped peers are renewed: one that keeps losing its disk would abort all.
 MAX_EARLY_RENEWAL_ATTEMPT = 2
+
+_MARKS = {
+    AbortCause.BLOCKED_CELL: Mark.ABORTED_FOR_CELL,
+    AbortCause.LOST_VOTES: Mark.ABORTED_FOR_LOST_VOTE,
+    AbortCause.TALLY_TIMEOUT: Mark.ABORTED_FOR_TALLY_TIMEOUT,
+    AbortCause.MEMBERSHIP: Mark.ABORTED_FOR_MEMBERSHIP,
+    AbortCause.RENEWAL: Mark.ABORTED_FOR_RENEWAL,
+    AbortCause.RETURNED_SERVERS: Mark.ABORTED_FOR_RENEWAL,
+}
 
 
 class AbortPolicy:
@@ -74,25 +83,25 @@ class AbortPolicy:
         return None
 
     def build_abort(self, fleet: FleetState) -> Abort | None:
-        cause = self._supervisor.find_abort_cause() or self._find_cause_to_renew(fleet)
-        if cause is None:
+        abort = self._supervisor.find_abort_cause() or self._find_cause_to_renew(fleet)
+        if abort is None:
             self.reset_timeout()
             return None
         timeout = self._timing.abort_timeout_seconds
         is_split = self._is_absent and fleet.evidence.has_present_parent
-        if cause[0] is Mark.ABORTED_FOR_CELL and is_split:
+        if abort.cause is AbortCause.BLOCKED_CELL and is_split:
             timeout = self._compute_split_timeout()
-        elif cause[0] is Mark.ABORTED_FOR_CELL and self._can_cells_commit(fleet):
+        elif abort.cause is AbortCause.BLOCKED_CELL and self._can_cells_commit(fleet):
             timeout = self._timing.leader_abort_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
-        elif cause[0] is Mark.ABORTED_FOR_CELL and not self._supervisor.returned_count:
+        elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
             timeout = self._timing.cell_abort_timeout_seconds
         is_due = self._is_stable(fleet.reachable, timeout)
-        if cause[0] is Mark.ABORTED_FOR_LOST_VOTE:  # a report outlasts a loss that a heal has ended
+        if abort.cause is AbortCause.LOST_VOTES:  # a report outlasts a loss that a heal has ended
             is_due &= self._supervisor.losses.find_proven_loss()[0] >= self._stable_time + timeout
         if is_due:
-            self._outbox.count_mark(cause[0])
-            return Abort(cause[1])
+            self._outbox.count_mark(_MARKS[abort.cause])
+            return abort
         return None
 
     def _compute_split_timeout(self) -> float:
@@ -111,28 +120,32 @@ class AbortPolicy:
         rules = (self._epoch.layout.cells[index].rule for index in self._supervisor.blocked_cells)
         return all(rule.is_quorum(fleet.responders, unreachable=rule.members) for rule in rules)
 
-    def _find_cause_to_renew(self, fleet: FleetState) -> tuple[Mark, str] | None:
+    def _find_cause_to_renew(self, fleet: FleetState) -> Abort | None:
         """Return why an attempt that is waiting for votes should be replaced by a new one."""
         if self._prover.is_renewing and not self._check_round_ending(fleet):
             wiped_count = len(self._prover.wiped)
-            return Mark.ABORTED_FOR_RENEWAL, f"peers that have lost their disks: {wiped_count}"
+            return Abort(f"peers that have lost their disks: {wiped_count}", AbortCause.RENEWAL)
         if self._supervisor.has_enough_votes:
             return None
         if self._returned.is_renewal_due:
-            return Mark.ABORTED_FOR_RENEWAL, self._returned.abort_reason
+            return Abort(
+                self._returned.abort_reason,
+                AbortCause.RETURNED_SERVERS,
+                returned_servers=self._returned.peers,
+            )
         if reason := self._supervisor.losses.find_proven_loss(is_final=True)[1]:
-            return Mark.ABORTED_FOR_RENEWAL, reason
+            return Abort(reason, AbortCause.RENEWAL)
         delay = self._timing.membership_delay_seconds if self._supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None
         if self._changes.key_orders:
-            return Mark.ABORTED_FOR_MEMBERSHIP, "the operator is changing keys"
+            return Abort("the operator is changing keys", AbortCause.MEMBERSHIP)
         if self._check_carry_over(fleet):
             return None
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         if joins or plan.applied or plan.accepted or is_outdated:
-            return Mark.ABORTED_FOR_MEMBERSHIP, "peers are joining or being removed"
+            return Abort("peers are joining or being removed", AbortCause.MEMBERSHIP)
         return None
 
     def _check_round_ending(self, fleet: FleetState) -> bool:

@@ -25,6 +25,7 @@ from tallynet.protocol.messages.reports import CellReport, RouteRefused
 from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
     Abort,
+    AbortCause,
     Bootstrap,
     Decision,
     Final,
@@ -376,7 +377,7 @@ class Proposer:
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
-        is_urgent = cause is not None and cause[0] is not Mark.ABORTED_FOR_TALLY_TIMEOUT
+        is_urgent = cause is not None and cause.cause is not AbortCause.TALLY_TIMEOUT
         uplinks = {} if is_urgent else self.supervisor.uplinks
         decision = plan_rebalance(self._settings, epoch, decision, uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))

@@ -16,7 +16,13 @@ from tallynet.formatting import format_count
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, Bootstrap, Decision
+from tallynet.protocol.records.decision import (
+    BOOTSTRAP_HEIGHT,
+    Abort,
+    AbortCause,
+    Bootstrap,
+    Decision,
+)
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.registry import compute_share
 
@@ -89,7 +95,7 @@ class Recovery:
         is_bootstrap = self._epoch.height == BOOTSTRAP_HEIGHT
         return Decision(
             *self._epoch.position,
-            Bootstrap() if is_bootstrap else Abort(RECOVERY_REASON),
+            Bootstrap() if is_bootstrap else Abort(RECOVERY_REASON, AbortCause.RECOVERY),
             reachable,
             removals=self._plan.removals,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),

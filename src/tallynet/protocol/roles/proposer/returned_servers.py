@@ -56,7 +56,7 @@ class ReturnedServers:
         for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
             decision = self._history.get_decision(earlier)
             if isinstance(decision.outcome, Abort):
-                count += decision.outcome.reason == self.abort_reason
+                count += decision.outcome.returned_servers == self.peers
             elif self.peers <= decision.reachable:
                 break
         return count

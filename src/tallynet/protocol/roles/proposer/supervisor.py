@@ -19,7 +19,7 @@ from tallynet.protocol.messages.reports import (
 )
 from tallynet.protocol.placement.subsets import Subset
 from tallynet.protocol.records.cell_log import combine_checksums
-from tallynet.protocol.records.decision import Final
+from tallynet.protocol.records.decision import Abort, AbortCause, Final
 from tallynet.protocol.records.progress import (
     Progress,
     describe_missing_quorum,
@@ -231,19 +231,19 @@ class Supervisor:
         )
         return final, encode_labels(output.labels, self._height_state.codec)
 
-    def find_abort_cause(self) -> tuple[Mark, str] | None:
+    def find_abort_cause(self) -> Abort | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""
         if blocked_cells := self.blocked_cells:
             reason = f"cell {min(blocked_cells)} has too few reachable holders to commit"
-            return Mark.ABORTED_FOR_CELL, reason
+            return Abort(reason, AbortCause.BLOCKED_CELL)
         if voters := self._find_required_blocked_voters():
             reason = f"voters that the quorum needs and that reach too few holders: {len(voters)}"
-            return Mark.ABORTED_FOR_CELL, reason
+            return Abort(reason, AbortCause.BLOCKED_CELL)
         if (loss := self.losses.find_proven_loss()[1]) is not None:
-            return Mark.ABORTED_FOR_LOST_VOTE, loss
+            return Abort(loss, AbortCause.LOST_VOTES)
         if self._clock.now > self._start_times[Phase.TALLYING] + self._tally_timeout_seconds:
             reason = describe_tally_timeout(self._tally_timeout_seconds)
-            return Mark.ABORTED_FOR_TALLY_TIMEOUT, reason
+            return Abort(reason, AbortCause.TALLY_TIMEOUT)
         return None
 
     def _find_required_blocked_voters(self) -> PeerSet:
@@ -351,8 +351,8 @@ class Supervisor:
             reason = describe_missing_quorum(reachable_count, self._epoch.registry, self._settings)
         elif self._quorum_reason:
             reason = self._quorum_reason
-        elif cause := self.find_abort_cause():
-            reason = cause[1]
+        elif abort := self.find_abort_cause():
+            reason = abort.reason
         elif self._phase is Phase.TALLYING:
             reason = "the votes are being tallied and the result decided"
         elif self.is_closing:

@@ -2,20 +2,18 @@
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.records.decision import Abort
-
-_REASON_PREFIX = "the tally has not finished"  # stored in decisions
+from tallynet.protocol.records.decision import Abort, AbortCause
 
 
 def describe_tally_timeout(seconds: float) -> str:
-    return f"{_REASON_PREFIX} {seconds:g} s after the last Close"
+    return f"the tally has not finished {seconds:g} s after the last Close"
 
 
 def compute_tally_timeout(timing: Timing, history: History) -> float:
     """It doubles whenever it has aborted an attempt of the round: the links may just be slow."""
     outcomes = (history.get_decision(height).outcome for height in history.epoch.aborted_heights)
     abort_count = sum(
-        isinstance(outcome, Abort) and outcome.reason.startswith(_REASON_PREFIX)
+        isinstance(outcome, Abort) and outcome.cause is AbortCause.TALLY_TIMEOUT
         for outcome in outcomes
     )
     return timing.tally_timeout_seconds * (1 << abort_count)
