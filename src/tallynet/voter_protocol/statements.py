@@ -1,0 +1,203 @@
+"""The records that phones, servers and the operator sign."""
+
+from typing import ClassVar, Self, TypeVar
+
+from tallynet.voter_protocol.fields import (
+    BLOB,
+    DIGEST,
+    FLAG,
+    INDEX,
+    POSITIVE,
+    TEXT,
+    U8,
+    Bounded,
+    Fixed,
+    FormatError,
+    Nested,
+    Record,
+    Repeated,
+)
+from tallynet.voter_protocol.keys import PUBLIC_KEY_BYTES
+
+CONTEXT_BYTES = 8
+MAX_SERVER_COUNT = 15
+VOTE_ID_BYTES = 20  # a vote's id is this prefix of its digest
+NO_VOTE_ID = bytes(VOTE_ID_BYTES)
+NO_DIGEST = bytes(32)
+_PUBLIC_KEY, _VOTE_ID = Fixed(PUBLIC_KEY_BYTES), Fixed(VOTE_ID_BYTES)
+
+
+class Task(Record, frozen=True):
+    FIELDS = (Bounded(1, 1_000_000), Bounded(2, 2**24), TEXT)
+
+    probe_count: int
+    class_count: int
+    task_digest: str
+
+
+class Server(Record, frozen=True):
+    FIELDS = (INDEX, _PUBLIC_KEY, TEXT)
+
+    index: int
+    public_key: bytes
+    url: str
+
+
+class Statement(Record, frozen=True):
+    """Its context keeps a signature from being valid for another type of statement."""
+
+    CONTEXT: ClassVar[bytes]
+
+    network_id: bytes
+
+    def encode_record(self) -> bytes:
+        return self.CONTEXT + super().encode_record()
+
+    @classmethod
+    def decode_record(cls, data: bytes) -> Self:
+        return decode_statement(data, cls)
+
+    @classmethod
+    def _decode_fields(cls, data: bytes) -> Self:
+        return super().decode_record(data)
+
+
+_Statement = TypeVar("_Statement", bound=Statement)
+
+
+def decode_statement(data: bytes, *statement_types: type[_Statement]) -> _Statement:
+    """Decode `data` as that one of `statement_types` whose context it has."""
+    for statement_type in statement_types:
+        if data.startswith(statement_type.CONTEXT):
+            return statement_type._decode_fields(data[CONTEXT_BYTES:])
+    expected = " or ".join(item.CONTEXT.decode() for item in statement_types)
+    raise FormatError(f"the statement's context is {data[:CONTEXT_BYTES]!r}; expected {expected}")
+
+
+class ServerList(Statement, frozen=True):
+    CONTEXT = b"TLY1LIST"
+    FIELDS = (
+        DIGEST,
+        POSITIVE,
+        _PUBLIC_KEY,
+        INDEX,
+        U8,
+        Repeated(Nested(Server), MAX_SERVER_COUNT),
+        BLOB,
+    )
+
+    sequence: int
+    operator_key: bytes  # it signs the next list
+    first_replaced_round: int  # a recovery may have decided it and later ones again; 0: none
+    quorum: int
+    servers: tuple[Server, ...]
+    tls_root: bytes  # a DER certificate; empty: the platform's authorities
+
+    def __post_init__(self) -> None:
+        count = len(self.servers)
+        if not (3 * count <= 5 * self.quorum and self.quorum <= count):
+            raise FormatError(f"quorum is {self.quorum}; expected 60% to 100% of {count} servers")
+        indices, keys = zip(*((item.index, item.public_key) for item in self.servers), strict=True)
+        if not len(set(indices)) == len(set(keys)) == count:
+            raise FormatError("two servers have the same index or public key")
+        for server in self.servers:
+            if not server.url.startswith("https://") or server.url.endswith("/"):
+                raise FormatError(f"url is {server.url!r}; expected https:// and no final slash")
+
+    def find_server(self, index: int) -> Server | None:
+        return next((server for server in self.servers if server.index == index), None)
+
+
+class Ticket(Statement, frozen=True):
+    CONTEXT = b"TLY1TCKT"
+    FIELDS = (DIGEST, INDEX, _PUBLIC_KEY, BLOB)
+
+    voter: int
+    public_key: bytes
+    authorization: bytes  # opaque to the phone
+
+
+class Vote(Statement, frozen=True):
+    CONTEXT = b"TLY1VOTE"
+    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST, Nested(Task))
+
+    round_number: int
+    voter: int
+    vote_digest: bytes
+    task: Task
+
+    @property
+    def vote_id(self) -> bytes:
+        return self.vote_digest[:VOTE_ID_BYTES]
+
+
+class Confirmation(Statement, frozen=True):
+    CONTEXT = b"TLY1CONF"
+    FIELDS = (DIGEST, POSITIVE, INDEX, DIGEST)
+
+    round_number: int
+    voter: int
+    decision_hash: bytes
+
+
+class ServerStatement(Statement, frozen=True):
+    """It counts with the signatures of a quorum of the list that it names."""
+
+    list_sequence: int
+    round_number: int
+
+
+class Receipt(ServerStatement, frozen=True):
+    CONTEXT = b"TLY1RCPT"
+    FIELDS = (DIGEST, POSITIVE, POSITIVE, POSITIVE, INDEX, _VOTE_ID)
+
+    attempt: int
+    voter: int
+    vote_id: bytes
+
+
+class Participation(ServerStatement, frozen=True):
+    CONTEXT = b"TLY1PART"
+    FIELDS = (DIGEST, POSITIVE, POSITIVE, INDEX, DIGEST, FLAG, _VOTE_ID)
+
+    voter: int
+    decision_hash: bytes
+    is_counted: bool
+    vote_id: bytes  # `NO_VOTE_ID` if no vote is counted, or the servers no longer have its id
+
+
+class Result(ServerStatement, frozen=True):
+    FIELDS = (
+        DIGEST,
+        POSITIVE,
+        POSITIVE,
+        POSITIVE,
+        DIGEST,
+        DIGEST,
+        DIGEST,
+        DIGEST,
+        INDEX,
+        INDEX,
+        Nested(Task),
+    )
+
+    attempt: int
+    decision_hash: bytes
+    previous_decision_hash: bytes  # of the previous round's result; `NO_DIGEST` in round 1
+    labels_digest: bytes
+    exponents_digest: bytes  # `NO_DIGEST` if the labels have no count exponents
+    participant_count: int
+    registered_count: int
+    task: Task
+
+    @property
+    def has_exponents(self) -> bool:
+        return self.exponents_digest != NO_DIGEST
+
+
+class DecidedResult(Result, frozen=True):
+    CONTEXT = b"TLY1DCID"
+
+
+class FinalResult(Result, frozen=True):
+    CONTEXT = b"TLY1FINL"
