@@ -39,3 +39,9 @@ A recovery can decide rounds again. It says so, and needs `--after-round`.
 
 The script had no step of the operator, and now runs `cluster recover` if the peers are not ready after 40 s. Two variants then
 pass; that with one server still fails, for the tally above. `test_labels_and_tally_survive_two_of_three_disks` runs the first.
+
+## The only server
+
+No protocol survives the loss of an only copy, so the test that expected it is deleted. `cluster init` and removals now refuse to leave several
+peers with one server, unless `--allow-single-server` is given ([ops-300](ops-300-refused-batch-removes-the-servers.md)). A minimum of four servers
+was considered, but it would refuse the three-peer networks of the manual, whose data survives one lost disk.

@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike
 
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT, Genesis, Removal
-from tallynet.protocol.interface import RoundRecord
+from tallynet.protocol.interface import CancelledRemovals, RoundRecord
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.runtime.api.bodies import Acknowledgement as Acknowledgement
 from tallynet.runtime.api.bodies import (
@@ -288,6 +288,11 @@ class Client:
         """Submit removals that the operator has signed. A later decision applies them."""
         body = msgspec.json.encode(MembershipRequest(list(removals)))
         self._send_request("POST", "/v1/membership", {}, body)
+
+    def cancel_removals(self) -> CancelledRemovals:
+        """Withdraw the removals submitted to this peer that no decision has recorded."""
+        _, content = self._send_request("POST", "/v1/membership/cancel", {}, b"")
+        return self._parse_response(content, msgspec.json.Decoder(CancelledRemovals).decode)
 
     def submit_key_orders(self, orders: Sequence[KeyOrder]) -> None:
         """The status has the sequence of the last one once a decision has applied them."""

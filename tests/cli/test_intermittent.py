@@ -27,7 +27,8 @@ def create_network(directory, ports, always_on_count, peer_count):
         "\n".join(["host,port,api_port,intermittent", *rows])
     )
     sizes = ("--probes", PROBE_COUNT, "--classes", CLASS_COUNT)
-    return run_command("cluster", "init", directory / "network", "--roster", path, *sizes)
+    options = ("--roster", path, "--allow-single-server", *sizes)
+    return run_command("cluster", "init", directory / "network", *options)
 
 
 @pytest.mark.parametrize(("always_on_count", "decision_quorum"), [(4, 3), (5, 3)])
@@ -74,8 +75,26 @@ def test_round_becomes_final_with_one_phone_awake_at_a_time(tmp_path, free_ports
         assert [m.intermittent for m in client.get_members().members] == [False] + 4 * [True]
         output = run_command("cluster", "status", directory)
         assert "Peers: 4 asleep, 1 ready." in output
-        assert "No action is needed: intermittent peers vote when they run." in output
+        assert "Intermittent peers vote when they run." in output
         peers = json.loads(run_command("cluster", "status", directory, "--json"))["peers"]
         assert (peers[1]["state"], peers[1]["intermittent"]) == ("stopped", True)
+    finally:
+        run_command("cluster", "stop", directory)
+
+
+def test_any_server_shows_the_current_votes_and_the_missing_phones(tmp_path, free_ports):
+    create_network(tmp_path, free_ports, 3, 8)
+    cluster = load_cluster(directory := tmp_path / "network")
+    try:
+        run_command("cluster", "start", directory, *(f"--peer={index}" for index in range(5)))
+        submit_votes(create_clients(cluster.select_peers([3, 4])), 1)
+        client = cluster.peers[0].create_client()
+        wait_until(lambda: client.get_attendance().cohorts[""].vote_count == 2)
+        for index in range(3):
+            output = run_command("cluster", "status", directory, "--peer", index)
+            assert "Acknowledged votes: 2;" in output
+        assert "--not-voted" in output
+        arguments = (directory / "peers/0000", "--not-voted", "--format=indices")
+        assert run_command("membership", "list", *arguments).splitlines()[1:] == ["5", "6", "7"]
     finally:
         run_command("cluster", "stop", directory)

@@ -50,7 +50,7 @@ def sleeping_fleet(tmp_path, free_ports):
 
 
 def submit_removals(cluster, peer_directory, *arguments, exit_code=0):
-    run_operator_command("revoke", cluster, *arguments)
+    run_operator_command("revoke", cluster, "--allow-single-server", *arguments)
     path = cluster.directory / "revoke"
     return run_command("membership", "submit", peer_directory, path, exit_code=exit_code)
 

@@ -141,16 +141,11 @@ def test_error_names_the_cause(read_text, text, expected_message):
     assert expected_message in str(raised.value)
 
 
-@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be", "windows-1252"])
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-16-be", "utf-8-sig"])
 def test_encodings_of_excel_are_read(read_text, encoding):
     byte_order_mark = "\ufeff" if encoding == "utf-16-be" else ""
     entries = read_text(byte_order_mark + CLEAN.replace("日本語", "français €"), encoding)
     assert [entry.cohort for entry in entries] == ["français €", "português"]
-
-
-def test_other_encoding_is_refused(read_text):
-    with pytest.raises(OperatorError, match="not UTF-8, UTF-16 or Windows-1252"):
-        read_text(CLEAN.replace("português", "西"), "shift-jis")
 
 
 def test_unrelated_columns_are_ignored_and_reported(tmp_path):

@@ -67,7 +67,9 @@ def test_operator_exports_votes_audits_and_changes_the_membership(run_line, free
         f"127.0.0.1,{free_ports[0]},{free_ports[1]},20000,50000,es,no\n"
         f"127.0.0.1,{free_ports[2]},{free_ports[3]},256,1000,ja,yes\n"
     )
-    run_line("cluster init network --roster roster.csv --probes 3 --classes 4")
+    run_line(
+        "cluster init network --roster roster.csv --probes 3 --classes 4 --allow-single-server"
+    )
     for name in ("cluster.json", "operator.key", "ledger.json", "genesis.msgpack"):
         assert Path("network", name).is_file()
     run_line("cluster export network share --host 127.0.0.1")

@@ -5,7 +5,6 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from tallynet.client import ApiError
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import build_loopback_roster
@@ -107,12 +106,3 @@ def test_only_server_gets_its_rounds_back_from_the_phones(start_fleet):
     network = recover_only_server(start_fleet)
     network.run_round(range(4), 2, 2)
     assert network.read_label(0, 1) == 1
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=ApiError,
-    reason="disk-9: only servers hold votes, so the only server's own vote is on no other disk",
-)
-def test_tally_survives_the_disk_of_the_only_server(start_fleet):
-    recover_only_server(start_fleet).clients[1].get_tally(1, timeout=0)

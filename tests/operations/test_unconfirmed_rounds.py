@@ -128,6 +128,9 @@ def test_member_list_has_a_phone_that_joins_during_the_wait(cluster, tmp_path, f
     command = ("membership", "list", cluster.directory / "peers/0000", "--format=indices")
     assert list(map(int, run_command(*command).split())) == list(range(PHONES.stop + 1))
     assert run_command(*command, "--absent-rounds=1") == ""
+    assert "Acknowledged votes: 5; quorum: 5;" in run_command(
+        "cluster", "status", cluster.directory
+    )
 
 
 def test_recovery_names_the_round_that_it_aborts_and_the_result_that_it_keeps(cluster):

@@ -122,7 +122,7 @@ def test_pending_removals_of_ten_full_requests_fit_in_a_frame():
     batches = RemovalBatches(peer._clock, peer._history)
     for start in range(100_000, 600_000, 50_000):
         batches.add_batch([Removal(i, bytes(64), bytes(32)) for i in range(start, start + 50_000)])
-    request = requested_batches.attach_batches(ChangeRequest(1, [], []), batches.list_batches())
+    request = requested_batches.attach_batches(ChangeRequest(1, [], []), batches.prepare_request())
     assert request.removals
     assert len(encode_messages([request])) <= 48 * 2**20
 

@@ -50,6 +50,7 @@ def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
     simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS)
 
     run_round(simulation, list(simulation.registered))
+    simulation.repeat_refused_removal(simulation.nodes[6].process, [3, 4])
     simulation.wait_until(lambda: len(simulation.registered) == 5, TIMEOUT_SECONDS, "the removal")
 
 
@@ -69,7 +70,7 @@ def test_removal_waits_until_the_remaining_peers_have_all_labels():
     simulation.wait_for_answers(TIMEOUT_SECONDS)
 
 
-def test_refused_removal_takes_effect_once_a_partition_has_healed():
+def test_refused_removal_is_accepted_if_repeated_once_a_partition_has_healed():
     simulation = start_network(10)
     cut = simulation.cut_off_peers([0, 1, 2, 3])
     simulation.request_removal(simulation.nodes[9].process, [8])
@@ -77,7 +78,10 @@ def test_refused_removal_takes_effect_once_a_partition_has_healed():
     assert 8 in simulation.registered
 
     simulation.network.remove_cut(cut)
-    simulation.scheduler.advance_time(60)
+    simulation.scheduler.advance_time(30)
+    assert 8 in simulation.registered
+    simulation.repeat_refused_removal(simulation.nodes[9].process, [8])
+    simulation.scheduler.advance_time(30)
     assert 8 not in simulation.registered
 
 
@@ -164,14 +168,14 @@ def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quoru
 
 def test_each_round_gets_the_whole_delay_before_an_old_removal_aborts_it():
     simulation = start_network(5, FIXED_RATES)
-    cut = simulation.cut_off_peers([3, 4])
+    simulation.network.lost_types = {ChangeRequest}
     admit_votes(simulation, [0])
-    simulation.request_removal(simulation.nodes[0].process, [2])  # refused, for lack of a quorum
+    simulation.request_removal(simulation.nodes[0].process, [2])
     simulation.scheduler.advance_time(2 * FIXED_RATES.membership_delay_seconds)
-    run_round(simulation, range(3))
+    run_round(simulation, range(5))
     admit_votes(simulation, [0])
     abort_count = len(list_abort_reasons(simulation))
-    simulation.network.remove_cut(cut)
+    simulation.network.lost_types = set()
     simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds - 10)
 
     assert len(list_abort_reasons(simulation)) == abort_count

@@ -34,7 +34,8 @@ OLD_ROUND_COUNT = 6
 
 
 def submit_removals(simulation, submitter, peers, is_loss_confirmed=False):
-    removals = [Removal(peer, is_loss_confirmed=is_loss_confirmed) for peer in peers]
+    flags = {"is_loss_confirmed": is_loss_confirmed, "allows_single_server": True}
+    removals = [Removal(peer, **flags) for peer in peers]
     process = simulation.nodes[submitter].process
     signed = list(map(simulation.sign_change, removals))
     process.call_peer(process.peer.requests.submit_removals, signed)

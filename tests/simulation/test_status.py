@@ -15,6 +15,7 @@ from tests.simulation.support import (
     count_sent_messages,
     get_status,
     list_running_peers,
+    run_round,
     start_network,
     start_peers,
     submit_votes,
@@ -178,3 +179,18 @@ def test_untrusted_quorum_is_reported_before_the_first_vote(server_count, is_sil
     assert {cause for cause, _ in collect_views(simulation, ready)} == {
         "waiting_for_intermittent_peers"
     }
+
+
+def test_proposer_shows_the_votes_before_it_announces_them():
+    simulation = start_fleet(7, 9)
+    admit_votes(simulation, range(7, 12))
+    simulation.scheduler.advance_time(1)
+    assert get_status(simulation, get_status(simulation, 0).proposer).progress.vote_count == 5
+
+
+def test_record_names_a_cohort_without_a_participant():
+    members = [replace(build_member(i), cohort="ja" if i == 6 else "es") for i in range(7)]
+    simulation = start_network(members)
+    simulation.stop_peers([6])
+    run_round(simulation, range(6))
+    assert simulation.nodes[0].process.peer.requests.get_record(1).absent_cohorts == ["ja"]

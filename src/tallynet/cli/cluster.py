@@ -15,6 +15,7 @@ from tallynet.cli.options import (
     PORT,
     SECONDS,
     pass_cluster,
+    single_server_option,
 )
 from tallynet.cli.recover import recover_without_quorum
 from tallynet.cluster import roster
@@ -26,6 +27,7 @@ from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
 from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
 from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
+from tallynet.cluster.table import DEFAULT_ENCODING
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
@@ -56,6 +58,12 @@ cluster.add_command(recover_without_quorum)
     help="Number of peers, all on 127.0.0.1.",
 )
 @click.option("--roster", "roster_path", type=EXISTING_FILE, help="CSV file with one row per peer.")
+@click.option(
+    "--encoding",
+    "roster_encoding",
+    default=DEFAULT_ENCODING,
+    help="Encoding of a roster that has no byte-order mark, such as windows-1252.",
+)
 @click.option(
     "--first-port",
     type=PORT,
@@ -120,12 +128,15 @@ cluster.add_command(recover_without_quorum)
     default=DEFAULTS.holders_per_cell,
     help="Peers that store the votes of one cell. A large network adds a third by itself.",
 )
+@single_server_option
 def initialize_cluster(
     directory: Path,
     peer_count: int | None,
     roster_path: Path | None,
     first_port: int | None,
     first_api_port: int | None,
+    roster_encoding: str,
+    allows_single_server: bool,
     **setting_values: Any,
 ) -> None:
     """Create the keys and the directory of every peer in the new DIRECTORY."""
@@ -140,7 +151,13 @@ def initialize_cluster(
     elif first_port or first_api_port:
         raise click.UsageError("--first-port and --first-api-port need --peers, not --roster.")
     else:
-        entries = _read_entries(roster_path)
+        entries = _read_entries(roster_path, roster_encoding)
+    if len(entries) > 1 and sum(e.is_dialable for e in entries) == 1 and not allows_single_server:
+        raise roster.RosterError(
+            f"the roster has {len(entries):,} peers and one server, whose disk would have the only "
+            "copy of their votes and tallies. Add always-on peers that accept connections, or "
+            "pass --allow-single-server"
+        )
     if not (task_digest := setting_values["task_digest"]).isprintable():
         raise click.UsageError(f"--task-digest is {task_digest!r}; expected printable text.")
     try:
@@ -257,9 +274,9 @@ def export_peers(selection: Cluster, output_directory: Path) -> None:
     click.echo(f"Copied {format_count(len(selection.peers), 'peer')} to {output_directory}.")
 
 
-def _read_entries(roster_path: Path) -> list[roster.RosterEntry]:
+def _read_entries(roster_path: Path, encoding: str) -> list[roster.RosterEntry]:
     """Report what was ignored, and the cohorts, whose names would show a wrong encoding."""
-    entries, ignored_columns = read_roster(roster_path)
+    entries, ignored_columns = read_roster(roster_path, encoding)
     cohorts = list(dict.fromkeys(entry.cohort for entry in entries if entry.cohort))
     for title, names in (("Ignored columns", ignored_columns), ("Cohorts", cohorts)):
         if names:

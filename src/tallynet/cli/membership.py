@@ -13,12 +13,14 @@ from tallynet.cli.options import (
     OUTPUT_FILE,
     PORT,
     SECONDS,
+    single_server_option,
 )
 from tallynet.cli.signing import check_output_path, peer_option
 from tallynet.client import Client
 from tallynet.cluster import roster
 from tallynet.cluster.enrollment import Certificates, create_request, install_certificate
 from tallynet.cluster.removals import (
+    PROPOSAL_WARNING,
     find_unavailable_peers,
     list_stranded_enrollment_keys,
     list_stranded_peers,
@@ -108,20 +110,18 @@ def install_membership(peer_directory: Path, certificates_path: Path) -> None:
     help="Accept the loss of these peers. Each, except a server that answers, is removed at once, "
     "with any labels and votes that only it has. Use it after `submit` has named what is at stake.",
 )
+@single_server_option
 @peer_option
 def revoke_certificates(
     directory: Path,
     indices: tuple[int, ...],
     output: Path,
-    force: bool,
-    is_loss_confirmed: bool,
     client: Client | None,
+    **flags: bool,
 ) -> None:
     """As the operator, offline: sign the removal of the peers INDICES."""
     check_output_path(directory, output)
-    removals = sign_removals(
-        directory, indices, client, force=force, is_loss_confirmed=is_loss_confirmed
-    )
+    removals = sign_removals(directory, indices, client, **flags)
     write_document(output, removals)
     click.echo(f"Signed {format_count(len(removals), 'removal')} for `tallynet membership submit`.")
 
@@ -171,6 +171,25 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
         )
 
 
+@membership.command("cancel")
+@click.argument("peer_directory", type=EXISTING_DIRECTORY)
+def cancel_removals(peer_directory: Path) -> None:
+    """Withdraw the removals submitted through PEER_DIRECTORY that no decision has recorded."""
+    client = Client.from_peer_directory(peer_directory)
+    cancelled = client.cancel_removals()
+    if cancelled.peers:
+        warning = "" if cancelled.is_final else f" {PROPOSAL_WARNING}."
+        click.echo(f"Withdrew the removal of {format_peers(cancelled.peers)}.{warning}")
+        return
+    pending = client.get_status().pending_removals
+    if pending is not None and pending.state in ("accepted", "blocked"):
+        raise click.ClickException(
+            f"a decision has recorded {format_count(pending.count, 'removal')}, which cannot be "
+            "withdrawn"
+        )
+    click.echo("This peer has no removal to withdraw.")
+
+
 @membership.command("list")
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @click.option(
@@ -181,15 +200,34 @@ def submit_removals(peer_directory: Path, removals_path: Path, timeout: float) -
     help="Only peers that were registered for this many last final rounds and voted in none.",
 )
 @click.option(
+    "--not-voted",
+    "omits_voters",
+    is_flag=True,
+    help="Only peers that have no acknowledged vote in the open round.",
+)
+@click.option(
+    "--include-servers",
+    "includes_servers",
+    is_flag=True,
+    help="With these two options, also list the servers, which need not vote to be in use.",
+)
+@click.option(
     "--format",
     "output_format",
     type=click.Choice(["table", "json", "indices"]),
     default="table",
     help="`indices` prints arguments for `membership revoke`.",
 )
-def list_members(peer_directory: Path, absent_round_count: int, output_format: str) -> None:
+def list_members(
+    peer_directory: Path,
+    absent_round_count: int,
+    omits_voters: bool,
+    includes_servers: bool,
+    output_format: str,
+) -> None:
     """List the registered peers, through the running peer of PEER_DIRECTORY."""
-    listing = Client.from_peer_directory(peer_directory).get_members()
+    client = Client.from_peer_directory(peer_directory)
+    listing = client.get_members()
     members = [
         member
         for member in listing.members
@@ -197,6 +235,15 @@ def list_members(peer_directory: Path, absent_round_count: int, output_format: s
         if max(0, listing.last_final_round - (member.last_round or member.first_round - 1))
         >= absent_round_count
     ]
+    if omits_voters:
+        cohorts = client.get_attendance().cohorts.values()
+        absent = {index for item in cohorts for index in (*item.not_voted, *item.unreachable)}
+        members = [member for member in members if member.index in absent]
+    if (absent_round_count or omits_voters) and not includes_servers:
+        absent_count, members = len(members), [m for m in members if not m.is_server]
+        if omitted_count := absent_count - len(members):
+            omitted = format_count(omitted_count, "server")
+            click.echo(f"Omitted {omitted} without a vote; see --include-servers.", err=True)
     if output_format == "json":
         click.echo(encode_document(replace(listing, members=members)), nl=False)
     elif output_format == "indices":

@@ -53,6 +53,13 @@ vote_on_every_probe_option = click.option(
     help="Never abstain. On skewed data, the largest language then takes most labels.",
 )
 
+single_server_option = click.option(
+    "--allow-single-server",
+    "allows_single_server",
+    is_flag=True,
+    help="Accept that several peers have one server. Its disk has the only copy of each tally.",
+)
+
 
 def pass_cluster(command: Callable[..., None]) -> Callable[..., None]:
     """Add DIRECTORY, --host and --peer, and pass the selected peers as the first argument."""

@@ -17,6 +17,10 @@ from tallynet.runtime.api.bodies import EnrollmentKeyEntry, MemberEntry, MemberL
 from tallynet.runtime.api.remedies import append_fault
 
 POLL_SECONDS = 0.1
+PROPOSAL_WARNING = (
+    "If the next decision was already being proposed, it still records the batch; after it, "
+    "pending_removals in the peer's status says which"
+)
 
 
 class BatchProgress(NamedTuple):
@@ -106,7 +110,7 @@ def list_stranded_peers(
     devices = PeerSet.from_indices(
         member.index
         for member in members
-        if (member.outbound_only or member.intermittent)
+        if not member.is_server
         and member.index not in indices
         and (member.last_round or 0) <= first_round
     )
@@ -150,7 +154,7 @@ def _list_available_servers(
     members: list[MemberEntry], indices: Collection[int], unavailable_peers: Collection[int]
 ) -> list[MemberEntry] | None:
     """Return None if the removal of `indices` leaves all servers, or none."""
-    servers = [m for m in members if not (m.outbound_only or m.intermittent)]
+    servers = [m for m in members if m.is_server]
     remaining = [server for server in servers if server.index not in indices]
     if len(remaining) in (0, len(servers)):
         return None
@@ -179,13 +183,17 @@ def _check_pending_batch(status: PeerStatus, progress: BatchProgress, is_expired
         raise OperatorError(f"{subject} is recorded, but cannot take effect: {pending.reason}")
     if pending.state == "refused":
         raise OperatorError(
-            f"the network has not accepted {subject}: {pending.reason}. The peer repeats the batch "
-            "for 10 minutes; see pending_removals in its status"
+            f"the network has not accepted {subject}: {pending.reason}. The batch has no effect, "
+            "now or later, unless it is submitted again"
+        )
+    if pending.state == "withdrawn":
+        raise OperatorError(
+            f"peer {status.peer} has withdrawn {subject}: {pending.reason}. {PROPOSAL_WARNING}"
         )
     if is_expired:
         message = (
             f"{subject} has no result within the timeout: {pending.reason}. The batch can still "
-            "take effect, and another batch does not withdraw it; see pending_removals in the "
-            f"status of peer {status.peer}"
+            "take effect, unless `tallynet membership cancel` withdraws it; see pending_removals "
+            f"in the status of peer {status.peer}"
         )
         raise OperatorError(append_fault(message, status))

@@ -14,7 +14,14 @@ from tallynet.cluster.roster import (
     fold_cohort,
     normalize_host,
 )
-from tallynet.cluster.table import Row, Table, parse_integer, parse_table
+from tallynet.cluster.table import (
+    DEFAULT_ENCODING,
+    REPLACEMENT_CHARACTER,
+    Row,
+    Table,
+    parse_integer,
+    parse_table,
+)
 from tallynet.runtime.documents import parse_file
 from tallynet.runtime.hosts import is_loopback_host
 
@@ -32,12 +39,12 @@ class Roster(NamedTuple):
     ignored_columns: list[str]
 
 
-def read_roster(path: Path) -> Roster:
-    return parse_file(path, _parse_roster, MAX_ROSTER_BYTES)
+def read_roster(path: Path, encoding: str = DEFAULT_ENCODING) -> Roster:
+    return parse_file(path, lambda data: _parse_roster(data, encoding), MAX_ROSTER_BYTES)
 
 
-def _parse_roster(data: bytes) -> Roster:
-    table = parse_table(data, REQUIRED_COLUMNS)
+def _parse_roster(data: bytes, encoding: str) -> Roster:
+    table = parse_table(data, REQUIRED_COLUMNS, encoding)
     _validate_columns(table.header_number, table.columns)
     entries: dict[int, RosterEntry] = {}
     for row in table.rows:
@@ -107,6 +114,12 @@ def _parse_entry(columns: list[str], cells: list[str]) -> RosterEntry:
             values[columns[position]] = cell
         elif cell and any(columns[:position]):  # pandas and R give their index column no name
             raise RosterError(f"value {cell!r} is in column {position + 1}, which has no header")
+    for column in COLUMNS:
+        if REPLACEMENT_CHARACTER in values[column]:
+            raise RosterError(
+                f"{column} is {values[column]!r}, which has bytes of another encoding; save the "
+                "file as 'CSV UTF-8', or name its encoding with --encoding, such as windows-1252"
+            )
     return RosterEntry(
         host=normalize_host(values["host"]),
         port=_parse_number(values, "port"),

@@ -83,6 +83,7 @@ def sign_removals(
     *,
     force: bool = False,
     is_loss_confirmed: bool = False,
+    allows_single_server: bool = False,
 ) -> list[Removal]:
     """Return the orders that remove the peers `indices` and revoke their keys.
 
@@ -104,6 +105,7 @@ def sign_removals(
             public_key=keys.get(index, b""),
             is_loss_confirmed=is_loss_confirmed,
             is_forced=force,
+            allows_single_server=allows_single_server,
         )
         for index in sorted(set(indices))
     )

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tallynet.client import ClientError, PeerStatus
 from tallynet.cluster.decisions import RemovalReader
@@ -13,10 +14,16 @@ from tallynet.cluster.processes import find_peer_processes
 from tallynet.formatting import format_count
 from tallynet.protocol.interface import Cause
 from tallynet.protocol.records.progress import Progress
-from tallynet.runtime.api.remedies import HEALTHY_CAUSES, describe_wait, explain_status
+from tallynet.runtime.api.remedies import (
+    HEALTHY_CAUSES,
+    WAITING_CAUSES,
+    describe_wait,
+    explain_status,
+)
 from tallynet.runtime.tasks import map_in_threads
 
 QUERY_TIMEOUT_SECONDS = 5.0
+PROPOSER_TIMEOUT_SECONDS = 2.0
 QUERY_THREAD_COUNT = 32
 
 # "stopped": no process on this machine. "unresponsive": a process whose API does not answer.
@@ -75,6 +82,7 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
     if not statuses:
         return ClusterStatus(None, None, _explain_silence(len(peers)), peers)
     best = max(statuses, key=_rank_status)
+    best = _refresh_vote_count(best, next(peer for peer in results if peer.index == best.peer))
     current_round = RoundStatus(
         best.last_final_round + 1,
         best.attempt,
@@ -87,6 +95,22 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
     )
     explanation = _explain_round(best, peers)
     return ClusterStatus(best.last_final_round, current_round, explanation, peers)
+
+
+def _refresh_vote_count(status: PeerStatus, peer: PeerEntry) -> PeerStatus:
+    """Ask the proposer, which announces its count to the other peers only every few seconds."""
+    if status.cause not in WAITING_CAUSES or status.peer == status.proposer:
+        return status
+    try:
+        attendance = peer.create_client(QUERY_TIMEOUT_SECONDS).get_attendance(
+            PROPOSER_TIMEOUT_SECONDS
+        )
+    except ClientError:
+        return status
+    if attendance.round != status.last_final_round + 1:
+        return status
+    vote_count = sum(cohort.vote_count for cohort in attendance.cohorts.values())
+    return replace(status, progress=replace(status.progress, vote_count=vote_count))
 
 
 def _rank_status(status: PeerStatus) -> tuple[int, ...]:
@@ -137,12 +161,14 @@ def _explain_round(current: PeerStatus, peers: Sequence[PeerReport]) -> str:
             f"and a decision needs {current.decision_quorum}"
         )
     admitted_count = sum(status.vote == "admitted" for status in statuses)
-    registered = format_count(current.registered_count, "registered peer")
+    quorum = str(progress.quorum)
+    if not current.unconfirmed_decision_count:  # otherwise the round had an earlier registry
+        quorum += f" of {format_count(current.registered_count, 'registered peer')}"
     lines = [
         f"Round {current.last_final_round + 1} (attempt {current.attempt}) is not final. "
         f"Peer {current.peer} reports: {progress.reason}. {current.remedy}",
         f"Acknowledged votes: {max(progress.vote_count, admitted_count)}; "
-        f"quorum: {progress.quorum} of {registered}; reachable: {reachable}.",
+        f"quorum: {quorum}; reachable: {reachable}.",
     ]
     if sentence := describe_wait(current, time.time()):
         lines.append(sentence)

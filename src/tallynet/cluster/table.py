@@ -1,5 +1,6 @@
 """Read the rows of a CSV file as a spreadsheet saves it, or as a person types it."""
 
+import codecs
 import csv
 import io
 import itertools
@@ -12,7 +13,13 @@ from tallynet.errors import OperatorError
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_ROW_NUMBER = 1_000
-_ENCODINGS = ("utf-8", "windows-1252")  # in this order, unless there is a byte-order mark
+DEFAULT_ENCODING = "utf-8"
+REPLACEMENT_CHARACTER = "\ufffd"  # in a cell, it stands for bytes that are invalid in the encoding
+_BYTE_ORDER_MARKS = {
+    codecs.BOM_UTF8: "utf-8-sig",
+    codecs.BOM_UTF16_LE: "utf-16",
+    codecs.BOM_UTF16_BE: "utf-16",
+}
 # "7000.0" and "7000,00" are integers in a decimal cell format. "7.000" and "7,000" are ambiguous.
 _INTEGER = re.compile(r"\+?([0-9]{1,10})(?:[.,]0+)?")
 _AMBIGUOUS_INTEGER = re.compile(r"\+?[1-9][0-9]{0,2}[.,]000")
@@ -37,9 +44,9 @@ class Table(NamedTuple):
     rows: Iterator[Row]  # those below the header that are not empty
 
 
-def parse_table(data: bytes, required_columns: Collection[str]) -> Table:
+def parse_table(data: bytes, required_columns: Collection[str], encoding: str) -> Table:
     """The header is the first row that has two of `required_columns`."""
-    text = _decode_text(data)
+    text = _decode_text(data, encoding)
     errors = []
     for delimiter in DELIMITERS:
         rows = _read_rows(text, delimiter)
@@ -73,14 +80,12 @@ def parse_integer(text: str, *, may_be_rounded: bool = False) -> int | None:
     return None
 
 
-def _decode_text(data: bytes) -> str:
-    from bs4.dammit import UnicodeDammit  # only `cluster init` pays for the import
-
-    result = UnicodeDammit(data, user_encodings=_ENCODINGS)
-    is_known = result.original_encoding in (*_ENCODINGS, "utf-16le", "utf-16be")
-    if data and (result.contains_replacement_characters or not is_known):
-        raise TableError("the file is not UTF-8, UTF-16 or Windows-1252; save it as 'CSV UTF-8'")
-    return result.unicode_markup or ""
+def _decode_text(data: bytes, encoding: str) -> str:
+    marked = (name for mark, name in _BYTE_ORDER_MARKS.items() if data.startswith(mark))
+    try:
+        return data.decode(next(marked, encoding), errors="replace")
+    except (LookupError, UnicodeError) as error:
+        raise TableError(f"encoding is {encoding!r}; expected a name such as utf-8") from error
 
 
 def _read_rows(text: str, delimiter: str) -> Iterator[Row]:

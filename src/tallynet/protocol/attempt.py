@@ -326,6 +326,11 @@ class Attempt:
     def describe_disk(self) -> str:
         return self._freshness.describe_disk(self.epoch)
 
+    @property
+    def reported_voters(self) -> PeerSet:
+        """Those that the cells have reported to this peer as a proposer."""
+        return self._proposer.supervisor.admitted
+
     def explain_quorum(self) -> str:
         return self._proposer.supervisor.explain_quorum(self._heartbeats.find_unreachable_peers)
 

@@ -28,6 +28,7 @@ from tallynet.protocol.environment.environment import Identity
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import (
+    CancelledRemovals,
     Cause,
     Key,
     RoundRecord,
@@ -205,6 +206,10 @@ class ClientRequests:
         """The caller has verified their signatures with `Peer.keyring`."""
         self._clock.advance_time(now)
         self._membership.submit_removals(removals)
+
+    def cancel_removals(self, now: float) -> CancelledRemovals:
+        self._clock.advance_time(now)
+        return self._membership.cancel_removals()
 
     def submit_key_orders(self, orders: Iterable[KeyOrder], now: float) -> None:
         self._clock.advance_time(now)

@@ -37,14 +37,16 @@ def diagnose_round(
 ) -> tuple[Cause, Progress]:
     """The heartbeats take precedence over the proposer's report, which outlives its sender."""
     report = None if attempt is None else attempt.round_status
+    voters = NO_PEERS if attempt is None else attempt.reported_voters
+    vote_count = 0 if attempt is None else _count_known_votes(attempt)
     reachable_count = heartbeats.reachable_count
     decision_quorum = registry.compute_decision_quorum(settings)
     cause: Cause = "waiting_for_votes"
-    if len(registry.acceptors) < registry.compute_target(settings) and not (
-        needs_always_on_votes(NO_PEERS, registry, settings)
-        if report is None
-        else report.progress.needs_always_on_votes
-    ):
+    if report is not None and report.progress.vote_count >= len(voters):
+        lacks_always_on = report.progress.needs_always_on_votes
+    else:
+        lacks_always_on = needs_always_on_votes(voters, registry, settings)
+    if len(registry.acceptors) < registry.compute_target(settings) and not lacks_always_on:
         cause = "waiting_for_intermittent_peers"
     if is_write_stalled:
         cause, reachable_count = "storage_failing", 0
@@ -73,23 +75,34 @@ def diagnose_round(
             f"{finality.required_count:,}"
         )
     elif report is None:
-        reason = "the round is waiting for votes; no count has reached this peer"
+        reason = "the round is waiting for votes"
+        if not voters:
+            reason += "; no count has reached this peer"
     else:
         cause = "deciding" if report.is_sealed else cause
-        return _diagnose_report(report.progress, cause, reachable_count, decision_quorum)
-    vote_count = 0 if report is None else report.progress.vote_count
-    if attempt is not None and attempt.voter.admitted_id is not None:
-        vote_count = max(1, vote_count)
+        progress = replace(
+            report.progress, vote_count=vote_count, needs_always_on_votes=lacks_always_on
+        )
+        return _diagnose_report(progress, cause, reachable_count, decision_quorum)
     quorum, missing = registry.compute_quorum(settings), tuple(heartbeats.first_unreachable_peers)
     progress = Progress(vote_count, quorum, reachable_count, reason, unreachable=missing)
+    if voters and cause == "waiting_for_votes":
+        progress = replace(progress, needs_always_on_votes=lacks_always_on)
     if (participants := finality.unconfirmed_participants) is not None:
         progress = replace(
             progress,
             vote_count=len(participants),
+            quorum=finality.vote_quorum,
             confirmation_count=finality.confirmation_count,
             confirmation_quorum=finality.required_count,
         )
     return cause, progress
+
+
+def _count_known_votes(attempt: Attempt) -> int:
+    announced_count = attempt.round_status.progress.vote_count if attempt.round_status else 0
+    own_count = int(attempt.voter.admitted_id is not None)
+    return max(announced_count, len(attempt.reported_voters), own_count)
 
 
 def _diagnose_report(

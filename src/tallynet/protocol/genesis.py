@@ -90,6 +90,8 @@ class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     is_loss_confirmed: bool = False
     # The operator means the registered device, even if the index was issued twice.
     is_forced: bool = False
+    # The operator accepts that one server remains, whose disk has the only copy of each tally.
+    allows_single_server: bool = False
 
 
 class Genesis(HashedRecord, frozen=True):

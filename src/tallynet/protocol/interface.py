@@ -111,8 +111,14 @@ class PendingRemovals(Struct, frozen=True):
     """The removals that a decision has accepted or this peer was given, until they take effect."""
 
     count: int
-    state: Literal["submitted", "accepted", "blocked", "refused"]
+    state: Literal["submitted", "accepted", "blocked", "withdrawn", "refused"]
     reason: str
+
+
+class CancelledRemovals(Struct, frozen=True):
+    peers: list[int]
+    # False if a proposal may contain them already. The next decision then records them or not.
+    is_final: bool
 
 
 class Status(Struct, frozen=True, kw_only=True):
@@ -171,6 +177,7 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     tally_part_starts: list[int] = []
     tally_digest_radix: int | None = None
     cohorts: dict[str, CohortParticipation] = {}
+    absent_cohorts: list[str] = []  # those with no participant
     height: int | None = None  # of the decision that made the round final
     decision_hash: str | None = None
     progress: Progress | None = None  # None once the round is final

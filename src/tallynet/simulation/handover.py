@@ -88,6 +88,8 @@ class Handover:
         if process and is_ready and not process.peer.requests.get_status().pending_removals:
             simulation.hooks.add_note(f"peer {process.index} submits {self._old_peers}")
             simulation.request_removal(process, self._old_peers)
+        elif process and is_ready:
+            simulation.repeat_refused_removal(process, self._old_peers)
         simulation.scheduler.call_later(_RESUBMISSION_INTERVAL_SECONDS, self._submit_removals)
 
     def _handle_decision(self, decision: Decision) -> None:

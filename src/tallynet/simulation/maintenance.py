@@ -11,6 +11,7 @@ from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
 
+_RESUBMISSION_INTERVAL_SECONDS = 20.0
 _STEP_TIMEOUT_SECONDS = 150.0
 _CONTACT_COUNT = 2  # a simulated device knows only the genesis, so its first peers must stay
 # From this size of a fleet or cell, a quorum remains with one peer offline, one wiped and
@@ -81,6 +82,13 @@ class Maintenance:
         process = simulation.nodes[0].process
         assert process is not None
         simulation.request_removal(process, old_peers)
+
+        def repeat_removal() -> None:
+            if set(old_peers).intersection(simulation.registered):
+                simulation.repeat_refused_removal(process, old_peers)
+                simulation.scheduler.call_later(_RESUBMISSION_INTERVAL_SECONDS, repeat_removal)
+
+        repeat_removal()
         simulation.wait_until(
             lambda: not set(old_peers).intersection(simulation.registered),
             _STEP_TIMEOUT_SECONDS,

@@ -102,9 +102,15 @@ class Simulation:
         return cut
 
     def request_removal(self, process: Process, peers: Iterable[int]) -> None:
-        removals = [self.sign_change(Removal(peer)) for peer in peers]
+        removals = [self.sign_change(Removal(peer, allows_single_server=True)) for peer in peers]
         process.call_peer(process.peer.requests.submit_removals, removals)
         process.request_flush()
+
+    def repeat_refused_removal(self, process: Process, peers: Iterable[int]) -> None:
+        """Submit the batch again if it was refused, as an operator does."""
+        pending = process.peer.requests.get_status().pending_removals
+        if pending is not None and pending.state in ("refused", "withdrawn"):
+            self.request_removal(process, peers)
 
     def reset_counters(self) -> None:
         self.network.message_counts.clear()

@@ -207,7 +207,7 @@ class History:
         return self._aborted_layouts[height]
 
     def build_epoch(self, height: int) -> Epoch:
-        settings, registry = self._genesis.settings, self._build_registry(height)
+        settings, registry = self._genesis.settings, self.build_registry(height)
         if height == BOOTSTRAP_HEIGHT:
             position = Position(height, self._genesis.compute_digest(), 0, 0)
             reachable = placed = registry.indices
@@ -306,12 +306,12 @@ class History:
         signed |= PeerSet.from_indices(removal.index for removal in decision.removals)
         peers = decision.leaving
         if not peers and (previous := self.unsigned_leaving_peers - signed):
-            remaining = self._build_registry(decision.height).servers - signed - previous
+            remaining = self.build_registry(decision.height).servers - signed - previous
             if decision.is_recovery or not remaining & decision.reachable:
                 peers = previous
         self.unsigned_leaving_peers = peers - signed
 
-    def _build_registry(self, height: int) -> Registry:
+    def build_registry(self, height: int) -> Registry:
         change_count = bisect.bisect_left(self._membership_heights, height)
         if change_count < self._applied_count:
             return self._apply_changes(build_registry(self._genesis), 0, change_count)

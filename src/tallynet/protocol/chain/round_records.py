@@ -10,6 +10,10 @@ from tallynet.protocol.records.progress import Progress
 def build_final_record(history: History, settings: Settings, round_number: int) -> RoundRecord:
     decision, final = history.get_final(round_number)
     epoch = history.build_epoch(decision.height)
+    cohorts = {
+        cohort: CohortParticipation(len(indices & final.participants), len(indices))
+        for cohort, indices in epoch.registry.cohorts.items()
+    }
     return RoundRecord(
         round=round_number,
         state="final",
@@ -22,10 +26,8 @@ def build_final_record(history: History, settings: Settings, round_number: int) 
         count_exponents_digest=final.count_exponents_digest.hex() or None,
         tally_part_starts=epoch.graph.tally_part_starts,
         tally_digest_radix=settings.gather_radix,
-        cohorts={
-            cohort: CohortParticipation(len(indices & final.participants), len(indices))
-            for cohort, indices in epoch.registry.cohorts.items()
-        },
+        cohorts=cohorts,
+        absent_cohorts=sorted(name for name, item in cohorts.items() if not item.participant_count),
         height=decision.height,
         decision_hash=decision.compute_hash().hex(),
         opened_time=find_opened_time(history, round_number),

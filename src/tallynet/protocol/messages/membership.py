@@ -32,6 +32,7 @@ class ChangeRequest(AttemptMessage, tag=27):
     # The peers of each batch, recorded or not, oldest first. Each batch has its own verdict.
     batches: tuple[PeerSet, ...] = ()
     removal_counts: tuple[Natural, ...] = ()  # by batch: the length of its slice of `removals`
+    dry_run_flags: tuple[bool, ...] = ()  # by batch: whether it asks only for the verdict
 
 
 class RemovalReply(Message, tag=70):

@@ -50,6 +50,7 @@ class Finality:
         self.state = FINAL_STATE  # the fsynced part of `_written_state`
         self._written_state = FINAL_STATE
         self.required_count = 0
+        self.vote_quorum = 0  # of `unconfirmed_decision`, whatever joins or leaves after it
         self._reported_count: int | None = None  # by a server that has this peer's confirmation
         self._storing_servers = NO_PEERS  # those that have reported a count
         self._proof_senders = NO_PEERS  # each has reached a quorum since this process started
@@ -129,6 +130,9 @@ class Finality:
         if self._decision is None or self._decision.round_number != history.last_final_round:
             self._load_state(history.get_final(history.last_final_round)[0])
             self._storing_servers, self._was_ready = NO_PEERS, was_ready
+            if (decision := self.unconfirmed_decision) is not None:
+                registry = history.build_registry(decision.height)
+                self.vote_quorum = registry.compute_quorum(self._identity.settings)
         if not self._written_state.is_final:
             self.required_count = self._compute_required_count()
             self.merge_state(ConfirmationState(self._own))

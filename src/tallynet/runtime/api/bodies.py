@@ -78,6 +78,10 @@ class MemberEntry(Struct, frozen=True, kw_only=True, gc=False):
     first_round: int  # the first in which it could vote
     last_round: int | None  # the last final round that counts its vote
 
+    @property
+    def is_server(self) -> bool:
+        return not (self.outbound_only or self.intermittent)
+
 
 class EnrollmentKeyEntry(Struct, frozen=True):
     """The key signs the indices from `first_index` to `stop_index - 1`."""

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from tallynet.protocol.interface import RoundRecord
+from tallynet.protocol.interface import CancelledRemovals, RoundRecord
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     JSON_TYPE,
@@ -103,6 +103,11 @@ _OPERATIONS = {
             503: "catching_up",
         },
         body=MembershipRequest,
+    ),
+    ("post", "/v1/membership/cancel"): _Operation(
+        "Withdraw the removals submitted to this peer that no decision has recorded.",
+        {200: CancelledRemovals},
+        {403: "read_only_token"},
     ),
     ("post", "/v1/recovery"): _Operation(
         "Carry out the operator's order to end a height without a quorum. It can lose rounds.",

@@ -27,7 +27,9 @@ REMEDIES: Mapping[Cause, str] = {
     "catching_up": "Wait. If this lasts, start more peers: one that has restarted counts for less. "
     "If there are no more, see `tallynet cluster recover`.",
     "waiting_for_votes": "Run a learner, or submit a vote, on each peer that has not voted.",
-    "waiting_for_intermittent_peers": "No action is needed: intermittent peers vote when they run.",
+    "waiting_for_intermittent_peers": "Intermittent peers vote when they run. If the votes have "
+    "stopped because too many are gone for good, find them with `tallynet membership list "
+    "--not-voted`, and remove them with `tallynet membership revoke --confirm-loss`.",
     "deciding": "No action is needed.",
     "waiting_for_confirmations": "Intermittent peers confirm when they run. If most are gone for "
     "good, remove them with `tallynet membership revoke --confirm-loss`.",

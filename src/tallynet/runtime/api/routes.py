@@ -89,6 +89,7 @@ class Routes:
             Route("GET", "/v1/decisions/{height}", self.get_decision),
             Route("GET", "/v1/genesis", self.get_genesis),
             Route("POST", "/v1/membership", self.post_membership),
+            Route("POST", "/v1/membership/cancel", self.cancel_removals),
             Route("GET", "/v1/openapi.json", self.get_openapi),
             Route("GET", "/metrics", self.get_metrics),
         ]
@@ -296,6 +297,11 @@ class Routes:
             self._requests.submit_removals(body.removals, time.monotonic())
         self._driver.schedule_flush()
         return build_json_response(Pending("pending"), 202)
+
+    async def cancel_removals(self, _: Request) -> Response:
+        cancelled = self._requests.cancel_removals(time.monotonic())
+        self._driver.schedule_flush()
+        return build_json_response(cancelled)
 
     async def get_openapi(self, _: Request) -> Response:
         return build_json_response(build_openapi_document())

@@ -9,7 +9,7 @@ from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.genesis import Member, Removal
-from tallynet.protocol.interface import PendingRemovals
+from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import ChangeRequest, JoinRequest, RemovalReply
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -57,7 +57,7 @@ class MembershipAgent:
         self._keyring = history.keyring  # it authorizes every pending change
         self._requested_nonces: dict[int, int] = {}  # of the joins in the last request
         self._requested_height = 0
-        self._withdrawal_expiry = -math.inf  # until when the proposer may have older joins
+        self._withdrawal_expiry = -math.inf  # until when the proposer may have older changes
         self._retries = detector.create_retries()
         self._leader: int | None = None  # the recipient of the last request
         self._backup: int | None = None  # a second recipient of removals and key orders
@@ -66,15 +66,19 @@ class MembershipAgent:
 
     def submit_removals(self, removals: list[Removal]) -> None:
         self._removals.add_batch(removals)
-        self._retries = self._detector.create_retries()
-        self._clock.schedule_tick()
+        self._restart_requests()
+
+    def cancel_removals(self) -> CancelledRemovals:
+        self._restart_requests()
+        return self._removals.cancel_batches()
 
     def describe_removals(self) -> PendingRemovals | None:
         return self._removals.describe_removals()
 
     def handle_removal_reply(self, sender: int, reply: RemovalReply) -> None:
         if sender in self._history.epoch.registry.members:
-            self._removals.handle_reply(reply)
+            if self._removals.handle_reply(reply):
+                self._restart_requests()
             if sender == self._leader:
                 self._wait_start = math.inf
 
@@ -84,8 +88,7 @@ class MembershipAgent:
             self._key_order_time = self._clock.now
         merged = sorted({*self._key_orders, *orders}, key=lambda order: order.sequence)
         self._key_orders = self._history.keyring.select_orders(merged)
-        self._retries = self._detector.create_retries()
-        self._clock.schedule_tick()
+        self._restart_requests()
 
     def handle_join_request(self, sender: int, request: JoinRequest) -> None:
         if request.member.index != sender:
@@ -126,16 +129,20 @@ class MembershipAgent:
         leader = self._detector.select_peer(cell.iterate_leaders(epoch.height) if cell else ())
         if leader is not None and self._retries.should_transmit(epoch.height, leader):
             joins = [self._joining[index].member for index in nonces]
-            if joins:
+            if joins or self._removals:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
             age_seconds = self._compute_age_seconds(nonces)
             request = ChangeRequest(epoch.height, joins, [], nonces, age_seconds, self._key_orders)
-            request = attach_batches(request, self._removals.list_batches())
+            request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(leader, request)
         self._leader = leader
-        if leader is not None and (self._removals or self._key_orders):
+        if leader is not None and (self._removals or self._key_orders or self._backup is not None):
             self._send_backup_request()
+
+    def _restart_requests(self) -> None:
+        self._retries = self._detector.create_retries()
+        self._clock.schedule_tick()
 
     def _send_backup_request(self) -> None:
         """The leader may reach no quorum. A backup gets no join, since that may be withdrawn."""
@@ -147,16 +154,17 @@ class MembershipAgent:
             self._wait_start - delay,
             period_seconds=2 * delay,
         )
-        if backup is not None and (backup == self._leader or not epoch.is_server(backup)):
+        is_needed = backup != self._leader and bool(self._removals or self._key_orders)
+        if backup is not None and not (is_needed and epoch.is_server(backup)):
             backup = None
         if self._backup is not None and self._backup not in (backup, self._leader):
-            # It must not keep forwarding a refused batch that `submit_removals` then withdraws.
+            # It must not keep forwarding a batch that is withdrawn.
             self._outbox.send_message(self._backup, ChangeRequest(epoch.height, [], []))
         self._backup = backup
         if backup is not None and self._retries.should_transmit((epoch.height, "backup"), backup):
             age_seconds = self._compute_age_seconds(())
             request = ChangeRequest(epoch.height, [], [], {}, age_seconds, self._key_orders)
-            request = attach_batches(request, self._removals.list_batches())
+            request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(backup, request)
 
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:

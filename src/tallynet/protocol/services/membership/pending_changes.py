@@ -114,7 +114,7 @@ class PendingChanges:
         """`fleet` is from a poll that began after `removal_time`."""
         if not self._unanswered:
             return
-        plan = self.select_changes(fleet).removals
+        plan = self._plan_changes(fleet, self._list_batches()).removals
         applied = collect_indices(plan.applied)
         for forwarder in sorted(self._unanswered):
             for batch in dict.fromkeys(item.peers for item in self._batches[forwarder]):
@@ -128,10 +128,16 @@ class PendingChanges:
         self._unanswered = set()
 
     def select_changes(self, fleet: FleetState) -> Changes:
-        # A forwarder keeps its position, so that its batches keep their priority.
+        return self._plan_changes(fleet, [b for b in self._list_batches() if not b.is_dry_run])
+
+    def _list_batches(self) -> list[RequestedBatch]:
+        """A forwarder keeps its position, so that its batches keep their priority."""
         batches = select_batches(
             batch for f, items in self._batches.items() if self._is_current(f) for batch in items
         )
+        return sorted(batches, key=lambda batch: batch.is_dry_run)
+
+    def _plan_changes(self, fleet: FleetState, batches: list[RequestedBatch]) -> Changes:
         now, removals = self._clock.now, {r.index for batch in batches for r in batch.removals}
         joins = self._limit_joins(
             [

@@ -1,4 +1,9 @@
-"""The batches of removals that were submitted through this peer, each with its own verdict."""
+"""The batches of removals that were submitted through this peer, each with its own verdict.
+
+A batch first asks for its verdict in a dry run, which no decision can apply. So a refusal of the
+dry run is final. A batch that is refused or cancelled later may be in a proposal already, and its
+outcome is known only once the height of its last request is decided.
+"""
 
 from dataclasses import dataclass
 
@@ -7,7 +12,7 @@ from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.clock import Clock
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.interface import PendingRemovals
+from tallynet.protocol.interface import CancelledRemovals, PendingRemovals
 from tallynet.protocol.messages.membership import RemovalReply
 from tallynet.protocol.services.membership.removal_policy import (
     collect_confirmed_indices,
@@ -32,10 +37,17 @@ class _Batch:
     unrecorded_removals: tuple[Removal, ...] = ()
     reply: RemovalReply | None = None
     is_repeated: bool = False  # whether it was recorded before this submission
+    is_dry_run: bool = True
+    request_height: int = 0  # of the last request that was no dry run
+    withdrawal_reason: str = ""  # if set, the batch is no longer requested
 
     @property
     def is_recorded(self) -> bool:
         return not self.unrecorded_removals
+
+    @property
+    def is_active(self) -> bool:
+        return self.is_recorded or not self.withdrawal_reason
 
 
 class RemovalBatches:
@@ -50,31 +62,53 @@ class RemovalBatches:
         self._batches: list[_Batch] = []  # oldest first
 
     def __bool__(self) -> bool:
-        return bool(self._batches)
+        return any(batch.is_active for batch in self._batches)
 
     @property
     def start_time(self) -> float:
-        return self._batches[0].submission_time if self._batches else self._clock.now
+        return next((b.submission_time for b in self._batches if b.is_active), self._clock.now)
 
     def add_batch(self, removals: list[Removal]) -> None:
-        """It withdraws the refused batches, which an operator expects to have no effect."""
+        """It replaces a batch of the same peers, and the report of each withdrawn one."""
         peers, public_key = collect_indices(removals), self._history.keyring.operator_public_key
-        self._batches = [
-            batch
-            for batch in self._batches
-            if batch.peers != peers and (batch.reply is None or batch.reply.verdict != "refused")
-        ]
+        replaced = next((batch for batch in self._batches if batch.peers == peers), None)
+        self._batches = [b for b in self._batches if b is not replaced and b.is_active]
         height, confirmations = self._history.height, collect_confirmed_indices(removals)
         batch = _Batch(removals, peers, public_key, self._clock.now, height, confirmations)
         self._batches.append(batch)
         self._update_batch(batch)
+        if replaced is not None:
+            batch.request_height = replaced.request_height
+            if replaced.is_active and replaced.removals == batch.removals:
+                batch.is_dry_run = replaced.is_dry_run
         self.discard_removals()
         batch.is_repeated = batch.is_recorded
 
-    def handle_reply(self, reply: RemovalReply) -> None:
+    def cancel_batches(self) -> CancelledRemovals:
+        """Withdraw each batch that no decision has recorded."""
+        self.discard_removals()
+        peers, is_final = NO_PEERS, True
         for batch in self._batches:
-            if batch.peers == reply.peers:
-                batch.reply = reply
+            if not batch.is_recorded and (batch.is_active or self._may_be_proposed(batch)):
+                batch.withdrawal_reason = "the operator has cancelled the batch"
+                peers |= collect_indices(batch.unrecorded_removals)
+                is_final &= not self._may_be_proposed(batch)
+        return CancelledRemovals(list(peers), is_final)
+
+    def handle_reply(self, reply: RemovalReply) -> bool:
+        """Return whether the request for the batches has changed."""
+        has_changed = False
+        for batch in self._batches:
+            if batch.peers != reply.peers or not batch.is_active:
+                continue
+            batch.reply = reply
+            if batch.is_recorded:
+                continue
+            if reply.verdict == "refused":
+                batch.withdrawal_reason, has_changed = reply.reason, True
+            elif batch.is_dry_run:
+                batch.is_dry_run, has_changed = False, True
+        return has_changed
 
     def discard_removals(self) -> None:
         """Drop those that have taken effect, have expired, or have become void."""
@@ -88,8 +122,13 @@ class RemovalBatches:
             if batch.removals and (batch.is_recorded or batch.submission_time > oldest_time)
         ]
 
-    def list_batches(self) -> list[RequestedBatch]:
-        return [RequestedBatch(batch.peers, batch.unrecorded_removals) for batch in self._batches]
+    def prepare_request(self) -> list[RequestedBatch]:
+        """Return the batches for a request of the current height."""
+        batches = [batch for batch in self._batches if batch.is_active]
+        for batch in batches:
+            if not batch.is_dry_run:
+                batch.request_height = self._history.height
+        return [RequestedBatch(b.peers, b.unrecorded_removals, b.is_dry_run) for b in batches]
 
     def describe_removals(self) -> PendingRemovals | None:
         """Count all that wait, here or in the chain. The state is that of the newest batch."""
@@ -115,11 +154,16 @@ class RemovalBatches:
         # An operator who repeats a batch is told why it waits, which only the proposer knows.
         if batch.is_recorded and (reply is not None or not batch.is_repeated):
             return PendingRemovals(len(peers), "accepted", reason)
+        if not batch.is_active and self._may_be_proposed(batch):
+            return PendingRemovals(len(peers), "withdrawn", batch.withdrawal_reason)
+        if not batch.is_active:
+            return PendingRemovals(len(peers), "refused", batch.withdrawal_reason)
         if reply is None:
             return PendingRemovals(len(peers), "submitted", "the proposer has not answered yet")
-        if reply.verdict == "refused":
-            return PendingRemovals(len(peers), "refused", reply.reason)
         return PendingRemovals(len(peers), "submitted", "no decision has recorded the batch yet")
+
+    def _may_be_proposed(self, batch: _Batch) -> bool:
+        return batch.request_height == self._history.height
 
     def _update_batch(self, batch: _Batch) -> None:
         registry, keyring = self._history.epoch.registry, self._history.keyring

@@ -119,6 +119,7 @@ class RemovalPolicy:
                 refusals[batch.peers] = describe_duplicate_index(duplicates.get_lowest())
             elif peers and (
                 refusal := self._find_refusal(pending | peers, all_confirmed, joined, fleet)
+                or self._find_single_server_refusal(batch.removals, pending)
             ):
                 refusals[batch.peers] = refusal
             else:
@@ -230,6 +231,22 @@ class RemovalPolicy:
             return "no reachable peer that accepts connections would remain"
         silent = peers - confirmed - fleet.reachable
         return self._find_minority_refusal(peers, silent, len(remaining))
+
+    def _find_single_server_refusal(self, removals: Sequence[Removal], pending: PeerSet) -> str:
+        peers = collect_indices(removals)
+        remaining = self._registry.indices - pending - self._unsigned - peers
+        if (
+            not (peers - pending) & self._servers
+            or len(remaining & self._servers) != 1
+            or len(remaining) == 1
+            or all(removal.allows_single_server for removal in removals)
+        ):
+            return ""
+        return (
+            f"{len(remaining):,} peers would remain with one server, whose disk would have the "
+            "only copy of their votes and tallies. Add servers first, or sign the removal with "
+            "`tallynet membership revoke --allow-single-server`"
+        )
 
     def _find_minority_refusal(self, peers: PeerSet, silent: PeerSet, reachable_count: int) -> str:
         """Refuse if the peers that remain could be a cut-off minority, and yet be a quorum.

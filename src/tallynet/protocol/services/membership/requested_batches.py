@@ -19,6 +19,7 @@ _ENCODING_OVERHEAD_BYTES = 16  # of a removal or a peer set
 class RequestedBatch(NamedTuple):
     peers: PeerSet
     removals: tuple[Removal, ...]  # those that a decision has yet to record
+    is_dry_run: bool = False  # it gets a verdict, and enters no decision
 
     def estimate_bytes(self) -> int:
         content_bytes = sum(len(item.signature) + len(item.public_key) for item in self.removals)
@@ -47,6 +48,7 @@ def attach_batches(request: ChangeRequest, batches: Iterable[RequestedBatch]) ->
         removals=[removal for batch in selected for removal in batch.removals],
         batches=tuple(batch.peers for batch in selected),
         removal_counts=tuple(len(batch.removals) for batch in selected),
+        dry_run_flags=tuple(batch.is_dry_run for batch in selected),
     )
 
 
@@ -57,7 +59,10 @@ def extract_batches(request: ChangeRequest) -> list[RequestedBatch]:
         return [RequestedBatch(PeerSet.from_indices(item.index for item in removals), removals)]
     if (len(counts), sum(counts)) != (len(request.batches), len(removals)):
         raise RemoteProtocolError("removal_counts does not match batches and removals")
+    if len(request.dry_run_flags) != len(counts):
+        raise RemoteProtocolError("dry_run_flags does not match batches")
+    columns = zip(request.batches, counts, accumulate(counts), request.dry_run_flags, strict=True)
     return [
-        RequestedBatch(peers, removals[stop - count : stop])
-        for peers, count, stop in zip(request.batches, counts, accumulate(counts), strict=True)
+        RequestedBatch(peers, removals[stop - count : stop], is_dry_run)
+        for peers, count, stop, is_dry_run in columns
     ]
