@@ -23,8 +23,17 @@ ARCHIVE_NAME = "networks.tar.xz"
 ANSWERS_NAME = "answers.json"
 REMOVAL_ARCHIVE_NAME = "removal.tar.xz"
 REMOVAL_ANSWERS_NAME = "removal-answers.json"
+MOVED_ARCHIVE_NAME = "moved-votes.tar.xz"
+MOVED_ANSWERS_NAME = "moved-votes-answers.json"
 # The genesis contains the peers' ports, so they are fixed. API ports follow at an offset.
-FIRST_PORTS = {"cells": 20_100, "text": 20_200, "sleep": 20_300, "removal": 20_400}
+FIRST_PORTS = {
+    "cells": 20_100,
+    "text": 20_200,
+    "sleep": 20_300,
+    "removal": 20_400,
+    "aborted": 20_500,
+    "repaired": 20_600,
+}
 API_PORT_OFFSET = 50
 PROBE_COUNT = 120
 CLASS_COUNT = 40
@@ -130,3 +139,31 @@ class Network:
             with EmbeddedPeer(self.get_peer_directory(index)) as peer:
                 peer.wait_until_ready(HANG_TIMEOUT_SECONDS)
         assert client.get_record(round_number, HANG_TIMEOUT_SECONDS).state == "final"
+
+
+@contextlib.contextmanager
+def run_network(directory, indices):
+    network = Network(directory)
+    with lock_ports(directory.name):
+        try:
+            network.start_peers(indices)
+            yield network
+        finally:
+            network.stop_peers()
+
+
+def check_responses(network, answers):
+    """A later release may add fields. Tallies, which are costly, are read from one peer each."""
+    indices = answers["peers"]
+    for number, (path, expected) in enumerate(answers["responses"].items()):
+        for index in [indices[number % len(indices)]] if path.endswith("/tally") else indices:
+            actual = network.request_answer(index, path)
+            assert {name: actual.get(name) for name in expected} == expected, (index, path)
+
+
+def check_repeated_votes(network, answers, first_round):
+    for expected in answers["acknowledgements"]:
+        round_number, index = expected["round"], expected["peer"]
+        if index in answers["peers"] and round_number >= first_round:
+            path, vote = f"/v1/rounds/{round_number}/vote", compute_vote(round_number, index)
+            assert network.request_answer(index, path, vote).get("digest") == expected["digest"]

@@ -51,7 +51,7 @@ TASK_OPTIONS = {
 
 def store_networks(output_directory):
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
-        for network_name in FIRST_PORTS:
+        for network_name in ("cells", "text", "sleep"):
             stack.enter_context(lock_ports(network_name))
         directory = Path(name, "stored")
         (directory / "learners").mkdir(parents=True)

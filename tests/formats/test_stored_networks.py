@@ -1,6 +1,5 @@
 """Every release continues the networks and learners of all earlier ones. Never change one."""
 
-import contextlib
 import json
 import tarfile
 from importlib.util import find_spec
@@ -12,7 +11,14 @@ import pytest
 from tallynet.learning import TrainingLoop
 from tests.cluster.support import run_command
 from tests.formats import learners
-from tests.formats.networks import ANSWERS_NAME, ARCHIVE_NAME, Network, compute_vote, lock_ports
+from tests.formats.networks import (
+    ANSWERS_NAME,
+    ARCHIVE_NAME,
+    check_repeated_votes,
+    check_responses,
+    compute_vote,
+    run_network,
+)
 
 VERSION_DIRECTORIES = sorted(Path(__file__).parent.glob("version_*"))
 
@@ -23,34 +29,6 @@ def answers(request, tmp_path):
     with tarfile.open(request.param / ARCHIVE_NAME) as archive:
         archive.extractall(tmp_path, filter="data")
     return json.loads((request.param / ANSWERS_NAME).read_text())
-
-
-@contextlib.contextmanager
-def run_network(directory, indices):
-    network = Network(directory)
-    with lock_ports(directory.name):
-        try:
-            network.start_peers(indices)
-            yield network
-        finally:
-            network.stop_peers()
-
-
-def check_responses(network, answers):
-    """A later release may add fields. Tallies, which are costly, are read from one peer each."""
-    indices = answers["peers"]
-    for number, (path, expected) in enumerate(answers["responses"].items()):
-        for index in [indices[number % len(indices)]] if path.endswith("/tally") else indices:
-            actual = network.request_answer(index, path)
-            assert {name: actual.get(name) for name in expected} == expected, (index, path)
-
-
-def check_repeated_votes(network, answers, first_round):
-    for expected in answers["acknowledgements"]:
-        round_number, index = expected["round"], expected["peer"]
-        if index in answers["peers"] and round_number >= first_round:
-            path, vote = f"/v1/rounds/{round_number}/vote", compute_vote(round_number, index)
-            assert network.request_answer(index, path, vote).get("digest") == expected["digest"]
 
 
 def check_checkpoint(network, answers, path):

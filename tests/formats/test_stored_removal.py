@@ -7,8 +7,13 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.support import run_command, wait_until
-from tests.formats.networks import REMOVAL_ANSWERS_NAME, REMOVAL_ARCHIVE_NAME
-from tests.formats.test_stored_networks import check_repeated_votes, check_responses, run_network
+from tests.formats.networks import (
+    REMOVAL_ANSWERS_NAME,
+    REMOVAL_ARCHIVE_NAME,
+    check_repeated_votes,
+    check_responses,
+    run_network,
+)
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob(f"version_*/{REMOVAL_ARCHIVE_NAME}"))
 
