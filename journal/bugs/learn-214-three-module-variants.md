@@ -8,3 +8,8 @@
   Only the `state_dict` must be dense, and a sparse buffer is hashed by its entries.
 - **Not tried:** Pruning after construction, which renames a parameter. By reading, a merge then raises `KeyError`.
 - **Tests:** The three that name this bug in `tests/learning/test_frozen_state.py` and `test_module_inputs.py`.
+
+## Pruning
+
+Reproduced: `prune.l1_unstructured` after construction renames `weight`. The merge now raises a `ValueError` that names the parameter and the remedy
+(`test_merge_after_pruning_names_the_renamed_parameter`).

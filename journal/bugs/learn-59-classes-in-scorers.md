@@ -17,3 +17,9 @@ still sees numbers. Fitting the names was rejected again: a search with `scoring
 ## Test
 
 `tests/learning/test_class_order.py`: `test_scorer_applies_to_the_class_that_it_names` and the two after it.
+
+## Scoring functions of the user's own
+
+They are now refused unless the names are the numbers, or `make_scorer` gives them a `pos_label` or `labels`, which are translated. Passing them the names
+was rejected: a function written for the documented numbers would silently score another class. A first version refused every function outside scikit-learn,
+which broke a test with a translated `pos_label`. Test: `test_own_scoring_function_is_refused_unless_the_names_are_the_numbers`.

@@ -96,6 +96,27 @@ def test_scorer_applies_to_the_class_that_it_names(class_names, scoring):
     check_predictions(search, targets, class_names)
 
 
+def compute_recall_of_class_1(expected, predicted):
+    return np.mean(predicted[expected == 1] == 1)
+
+
+def score_recall_of_class_1(estimator, features, expected):
+    return compute_recall_of_class_1(expected, estimator.predict(features))
+
+
+@pytest.mark.parametrize(
+    "scoring", [make_scorer(compute_recall_of_class_1), score_recall_of_class_1]
+)
+def test_own_scoring_function_is_refused_unless_the_names_are_the_numbers(scoring):
+    """learn-59"""
+    grid = {"class_weight": [None, "balanced"]}
+    search = GridSearchCV(LogisticRegression(), grid, scoring=scoring)
+    check_predictions(search, np.where(SCORES > 0.8, 1, 0), [1, 0])
+    task = Task(PROBES, class_names=[1, 2])
+    with pytest.raises(ValueError, match="recall_of_class_1 would get class numbers"):
+        SklearnLearner(search, ROWS, np.where(SCORES > 0.8, 1, 2), task=task)
+
+
 def test_tuned_threshold_applies_to_the_default_positive_class():
     estimator = TunedThresholdClassifierCV(LogisticRegression(), scoring="recall")
     check_predictions(estimator, np.where(SCORES > 0.8, 1, 2), [1, 2])

@@ -71,3 +71,13 @@ def test_layer_without_parameters_is_frozen_only_by_its_own_mode(is_module_train
     layer.eval()
     create_learner(module)
     assert layer.running_mean.any() != is_module_training
+
+
+def test_merge_after_pruning_names_the_renamed_parameter():
+    """learn-214"""
+    from torch.nn.utils import prune
+
+    learner = create_learner(torch.nn.Linear(3, 3))
+    prune.l1_unstructured(learner.module, "weight", 0.5)
+    with pytest.raises(ValueError, match="no longer has the parameter weight"):
+        learner.get_rows(np.array([0]))

@@ -61,8 +61,8 @@ def test_private_rows_are_fitted_if_every_class_has_fewer_rows_than_columns(capl
     assert "omits all labels" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="learn-253")
 def test_learner_continues_if_the_estimator_refuses_the_classes_of_most_rows():
+    """learn-253"""
     estimator = CalibratedClassifierCV(GaussianNB(), cv=5)
     learner = SklearnLearner(estimator, private_rows := np.eye(2) - 50, [3, 3], task=TASK)
     learner.distill_labels(PROBES[:6], CLASSES[:6])

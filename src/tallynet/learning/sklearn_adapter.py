@@ -62,8 +62,13 @@ class SklearnLearner(FeatureLearner):
         try:
             self._fit_estimator(features, targets)
         except ValueError as error:
-            if (is_omitted := self._fit_without_rare_classes(features, targets)) is None:
-                raise
+            is_omitted = self._fit_without_rare_classes(features, targets)
+            if is_omitted is None:
+                is_omitted = _mask_rare_classes(targets, features[0].size)
+                has_labels = len(targets) > len(self._targets)
+                is_private = np.isin(targets[is_omitted], self._targets).any()
+                if not (has_labels and is_private and np.isfinite(features).all()):
+                    raise
             omitted_rows = f"{is_omitted.sum()} rows of rare classes"
             # Such a fit would vote other classes on the probes near the omitted private rows.
             if np.isin(targets[is_omitted], self._targets).any():
@@ -82,7 +87,7 @@ class SklearnLearner(FeatureLearner):
     def _iterate_rare_masks(self, targets: Array, column_count: int) -> Iterator[Array]:
         """Yield masks of rare classes, each a minority of `targets`; private classes come last."""
         row_counts = np.bincount(targets)[targets]
-        is_rare = row_counts <= max(RARE_CLASS_ROW_COUNT, column_count)
+        is_rare = _mask_rare_classes(targets, column_count)
         is_optional = is_rare & ~np.isin(targets, self._targets)
         has_private_class = (is_rare != is_optional).any()
         for is_eligible in (is_optional, is_rare) if has_private_class else (is_optional,):
@@ -138,3 +143,7 @@ class SklearnLearner(FeatureLearner):
                 if np.isnan(getattr(self.estimator, name)(features)).any():
                     raise ValueError(f"{type(self.estimator).__name__}.{name} returned NaN")
                 return
+
+
+def _mask_rare_classes(targets: Array, column_count: int) -> Array:
+    return np.asarray(np.bincount(targets)[targets] <= max(RARE_CLASS_ROW_COUNT, column_count))

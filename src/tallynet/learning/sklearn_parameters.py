@@ -40,6 +40,10 @@ class ClassNumbering(NamedTuple):
     order: Sequence[int]  # the class index of each number
     present: Sequence[int]  # those of `order` that have a row
 
+    def has_numbers_as_names(self) -> bool:
+        names = [self.task.class_names[index] for index in self.order]
+        return names == [*map(str, range(len(names)))]
+
 
 def sort_classes(task: Task, targets: ArrayLike) -> list[int]:
     """Return the class indices in the order of their names, as the type of `targets` sorts them.
@@ -69,12 +73,12 @@ def encode_class_parameters(
 def _check_frozen_classifiers(root: Any, numbering: ClassNumbering) -> None:
     """A classifier that `clone` leaves fitted keeps its own numbers."""
     members = [value for value in root.get_params().values() if not hasattr(value, "transform")]
-    names = [numbering.task.class_names[index] for index in numbering.order]
-    are_numbers = names == [*map(str, range(len(names)))]
-    if not are_numbers and any(hasattr(item, "classes_") for item in (root, *members)):
+    is_frozen = any(hasattr(item, "classes_") for item in (root, *members))
+    if is_frozen and not numbering.has_numbers_as_names():
         raise ValueError(
             f"{type(root).__name__} has a frozen classifier, which cannot be fitted to the "
-            f"task's classes; expected an unfitted one, or the class_names 0 to {len(names) - 1}"
+            f"task's classes; expected an unfitted one, or the class_names 0 to "
+            f"{len(numbering.order) - 1}"
         )
 
 
@@ -148,6 +152,7 @@ def _encode_scoring(scoring: Any, numbering: ClassNumbering) -> Any:
     if isinstance(scoring, dict):
         return {name: _encode_scoring(item, numbering) for name, item in scoring.items()}
     if (scorer := _find_scorer(scoring)) is None:
+        _check_scoring_function(scoring, numbering)
         return scoring
     scorer, arguments = copy.copy(scorer), dict(scorer._kwargs)
     parameter = inspect.signature(scorer._score_func).parameters.get("pos_label")
@@ -161,8 +166,21 @@ def _encode_scoring(scoring: Any, numbering: ClassNumbering) -> Any:
     if arguments.get("labels") is not None:
         classes = _encode_classes(list(arguments["labels"]), numbering, False)
         arguments["labels"] = [number for number, _ in classes]
+    if "pos_label" not in arguments and arguments.get("labels") is None:
+        _check_scoring_function(scorer._score_func, numbering)
     scorer._kwargs = arguments
     return scorer if arguments else scoring
+
+
+def _check_scoring_function(function: Any, numbering: ClassNumbering) -> None:
+    """A function of the user's own may name a class in its code, where nothing translates it."""
+    is_metric = str(getattr(function, "__module__", "")).startswith("sklearn.")
+    if callable(function) and not is_metric and not numbering.has_numbers_as_names():
+        raise ValueError(
+            f"the scoring function {getattr(function, '__name__', function)} would get class "
+            "numbers in place of the class_names; expected a scikit-learn metric, a make_scorer "
+            f"with pos_label or labels, or the class_names 0 to {len(numbering.order) - 1}"
+        )
 
 
 def _encode_classes(

@@ -199,6 +199,12 @@ class TorchLearner(FeatureLearner):
         is_wrapped = self._unwrapped_module in self.module.modules()
         module = self._unwrapped_module if is_wrapped else self.module
         parameters = dict(module.named_parameters())
+        if missing_names := [name for name in self._merged_names if name not in parameters]:
+            raise ValueError(
+                f"the module no longer has the parameter {missing_names[0]}, which the bridge "
+                "merges; pruning and parametrization rename it, so apply them before "
+                "describe_module and the TorchLearner"
+            )
         return [parameters[name] for name in self._merged_names]
 
     def _read_merged_rows(self) -> Array:
