@@ -8,7 +8,6 @@ import numpy as np
 from benchmarks.real_text.fleet import Fleet
 from benchmarks.real_text.methods import SAMPLE_INTERVAL, get_fleet_counts, get_network
 from benchmarks.real_text.voting import ROUND_COUNT
-from tallynet.learning.keyboard.learner import PrivateText
 from tallynet.learning.keyboard.network import FINE_TUNING, NetworkModel, fine_tune_weights
 from tallynet.learning.keyboard.predictor import (
     TABLE_KEYS,
@@ -19,6 +18,7 @@ from tallynet.learning.keyboard.predictor import (
     WordFrequencies,
     score_base,
 )
+from tallynet.learning.keyboard.private_text import PrivateText
 from tallynet.learning.keyboard.tokens import find_word_positions, mask_private_words
 from tallynet.learning.learner import Array, State
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.real_text.corpus import Phone, write_fleet
-from tallynet.learning.keyboard.learner import PrivateText
 from tallynet.learning.keyboard.network import pretrain_weights
+from tallynet.learning.keyboard.private_text import PrivateText, read_private_text
 from tallynet.learning.keyboard.task import KeyboardTask, build_task, read_task
 from tallynet.learning.keyboard.tokens import encode_lines, mask_private_words
 from tallynet.learning.learner import Array, State
@@ -45,7 +45,7 @@ class Fleet(NamedTuple):
         return [Phone(*row) for row in json.loads((self.directory / "phones.json").read_text())]
 
     def read_text(self, index: int) -> PrivateText:
-        return PrivateText(self.task, self.directory / f"private-{index}.txt")
+        return read_private_text(self.task, self.directory / f"private-{index}.txt")
 
     def read_test(self, index: int, words: list[str]) -> Array:
         lines = read_lines([self.directory / f"test-{index}.txt"])

@@ -13,6 +13,7 @@ from tallynet.learning.keyboard.distillation import distill_labels
 from tallynet.learning.keyboard.label_log import FleetCounts, LabelLog
 from tallynet.learning.keyboard.pretrained import PretrainedKeyboard, create_network_bridge
 from tallynet.learning.keyboard.tokens import Text
+from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, State
 from tallynet.learning.text import START_CLASS
 from tallynet.tally.codec import VectorCodec
@@ -34,9 +35,10 @@ def get_label_log(fleet: Fleet, name: str) -> LabelLog:
         if name == "placebo":
             shards = np.array_split(task.public_tokens, phone_count)
             texts = [Text(task.words, np.append(START_CLASS, shard)) for shard in shards]
+            voters = [Voter(task, text, []) for text in texts]
         else:
-            texts = [fleet.read_text(index).training for index in range(phone_count)]
-        return LabelLog().append_rounds(task, None, run_rounds(task, texts))._asdict()
+            voters = [fleet.read_text(index).voter for index in range(phone_count)]
+        return LabelLog().append_rounds(task, None, run_rounds(task, voters))._asdict()
 
     return LabelLog.from_state(fleet.get_arrays(f"labels-{name}", compute_log))
 
@@ -44,7 +46,7 @@ def get_label_log(fleet: Fleet, name: str) -> LabelLog:
 @functools.lru_cache(maxsize=8)
 def get_fleet_counts(fleet: Fleet, name: str, last_round: int = ROUND_COUNT) -> FleetCounts:
     log = get_label_log(fleet, name) if last_round else LabelLog()
-    return log.count_votes(last_round, fleet.task.minimum_label_votes)
+    return log.count_votes(fleet.task, last_round)
 
 
 def get_network(fleet: Fleet, name: str, pool: Executor | None = None) -> tuple[State, float]:

@@ -33,8 +33,8 @@ def run_learners(fleet: Fleet, peer_count: int) -> State:
             meter = TrafficMeter(cluster)
             _train_learners(learners)
             traffic = _read_traffic(meter)
-            texts = [fleet.read_text(index).training for index in indices]
-            _check_labels(cluster, run_rounds(fleet.task, texts))
+            voters = [fleet.read_text(index).voter for index in indices]
+            _check_labels(cluster, run_rounds(fleet.task, voters))
         top_1_gains = []
         for options, index in zip(learners, indices, strict=True):
             test_path = fleet.directory / f"test-{index}.txt"
@@ -46,11 +46,11 @@ def run_learners(fleet: Fleet, peer_count: int) -> State:
 
 def replay_votes(fleet: Fleet) -> State:
     """Return the traffic of a peer for every phone. This process submits all of their votes."""
-    texts = [fleet.read_text(index).training for index in range(len(fleet.phones))]
+    voters = [fleet.read_text(index).voter for index in range(len(fleet.phones))]
     with (
         tempfile.TemporaryDirectory(prefix="tallynet-") as name,
         contextlib.chdir(name),
-        _run_cluster(fleet, len(texts)) as cluster,
+        _run_cluster(fleet, len(voters)) as cluster,
     ):
 
         def submit_votes(round_number: int, votes: Array) -> None:
@@ -59,7 +59,7 @@ def replay_votes(fleet: Fleet) -> State:
                     peer.create_client().submit_vote(round_number, vote, timeout=0)
 
         meter = TrafficMeter(cluster)
-        _check_labels(cluster, run_rounds(fleet.task, texts, submit_votes))
+        _check_labels(cluster, run_rounds(fleet.task, voters, submit_votes))
         return _read_traffic(meter)
 
 

@@ -4,9 +4,9 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
-from tallynet.learning.keyboard.label_log import select_probes
+from tallynet.learning.keyboard.label_log import read_spellings, select_probes
+from tallynet.learning.keyboard.spelling import PrefixTrie
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.keyboard.tokens import Text
 from tallynet.learning.keyboard.voter import Voter
 from tallynet.learning.learner import Array, RoundLabels
 from tallynet.tally.histogram import count_votes
@@ -16,14 +16,13 @@ ROUND_COUNT = 20
 
 def run_rounds(
     task: KeyboardTask,
-    texts: Sequence[Text],
+    voters: Sequence[Voter],
     report_votes: Callable[[int, Array], None] = lambda *_: None,
 ) -> Iterator[RoundLabels]:
-    voters = [Voter(task, text) for text in texts]
-    previous, elected_words = None, set()
+    previous, trie, elected_words = None, PrefixTrie.create_unknown(1), set()
     for number in range(1, ROUND_COUNT + 1):
         probes = select_probes(task, previous)
-        votes = np.stack([voter.create_vote(number, probes, elected_words) for voter in voters])
+        votes = np.stack([voter.create_vote(probes, trie, elected_words) for voter in voters])
         report_votes(number, votes)
         tally = count_votes(votes, 0)
         previous = RoundLabels(
@@ -31,6 +30,6 @@ def run_rounds(
             tally.compute_labels(minimum_votes=task.minimum_label_votes),
             tally.compute_count_exponents(minimum_votes=task.minimum_label_votes),
         )
-        columns = (column[task.is_spelling_probe] for column in previous[1:])
-        elected_words.update(word for word, _ in task.spelling.read_words(number, *columns))
+        trie, words = read_spellings(task, trie, previous)
+        elected_words.update(word for word, _ in words)
         yield previous

@@ -36,3 +36,8 @@ Until learn-110, such a message was also missed after about 330 deletions.
 
 `tests/learning/keyboard/test_model_selection.py`: `test_voted_messages_with_other_neighbors_are_not_held_out` and the two tests after it.
 `test_single_moved_message_is_recognized_after_many_deletions` is expected to fail with a collision.
+
+## Closed
+
+Messages are now held out by a keyed hash, and the alignment code is deleted: [learning-held-out.md](../decisions/learning-held-out.md).
+The tests are in `tests/learning/keyboard/test_held_out.py`, the collision included.

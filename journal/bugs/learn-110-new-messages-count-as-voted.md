@@ -14,3 +14,8 @@
   A deleted phrase that is typed again is not held out either.
 - **Tests:** `test_sliding_window_has_held_out_text_at_every_vote` in `tests/learning/keyboard/test_model_selection.py`, and the two after it.
   The former expected failure of learn-100 required an empty held-out text. It now requires exactly the moved message's 10 words fewer.
+
+## Closed
+
+Messages are now held out by a keyed hash, and the alignment code is deleted: [learning-held-out.md](../decisions/learning-held-out.md).
+The tests are `test_edit_changes_no_assignment` and `test_sliding_window_holds_out_a_tenth_at_every_vote` in `tests/learning/keyboard/test_held_out.py`.

@@ -149,9 +149,9 @@ def test_checkpoint_of_format_1_resumes_and_a_later_format_is_refused(path):
     rewrite_header(path, format_version=1, decision_hash=None)
     store_rounds(path, 2)
     header = json.loads(np.load(path)["header"].item())
-    assert (header["format_version"], header["decision_hash"]) == (3, "first 2")
-    rewrite_header(path, format_version=4)
-    with pytest.raises(OperatorError, match="format version 4; this release reads up to 3"):
+    assert (header["format_version"], header["decision_hash"]) == (4, "first 2")
+    rewrite_header(path, format_version=5)
+    with pytest.raises(OperatorError, match="format version 5; this release reads up to 4"):
         store_rounds(path, 3)
 
 

@@ -67,17 +67,17 @@ def test_keyboards_learn_from_each_other_and_a_new_phone_catches_up(
     options = [f"--task shared.task --text {i}.txt --checkpoint {i}.npz" for i in range(4)]
 
     def start_learner(index):
-        return start_process(*LEARN, "train", peers[index], "--rounds", 2, *options[index].split())
+        return start_process(*LEARN, "train", peers[index], "--rounds", 3, *options[index].split())
 
     processes = [start_learner(0)]
     wait_until(Path("0.npz").exists)
     assert "another `learn train`" in run_learn(f"train {peers[0]} --rounds 2 {options[3]}")
     assert "a running `learn train`" in run_learn(f"rollback {options[0]}")
     processes += [start_learner(1), start_learner(2)]
-    assert all("round 2: 3 of 4 peers voted" in read_output(process) for process in processes)
-    command = f"train {peers[3]} --rounds 2 {options[3]}"
+    assert all("round 3: 3 of 4 peers voted" in read_output(process) for process in processes)
+    command = f"train {peers[3]} --rounds 3 {options[3]}"
     assert "another task" in run_learn(f"{command} --task other.task")
-    assert re.findall(r"round (\d): 3 of 4", run_learn(command)) == ["2"]
+    assert re.findall(r"round (\d): 3 of 4", run_learn(command)) == ["3"]
 
     def predict_word(arguments):
         return run_learn(f"predict {options[3]} --top 1 {arguments}").strip()

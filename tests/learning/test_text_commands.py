@@ -43,6 +43,7 @@ def test_saved_variants_of_a_text_give_the_same_task(tmp_path, variant):
     ("content", "message"),
     [
         ("café au lait".encode("cp1252"), "bad.txt is not UTF-8 text (byte 0xe9"),
+        pytest.param(b"caf\xe9\nsee you\nsee me\n" * 11, "11 lines are unusable", id="Latin-1"),
         (TEXT.encode("utf-16"), "bad.txt is not UTF-8 text"),
         ("see you".encode("utf-16-le"), "bad.txt contains NUL bytes"),
         pytest.param(b"a" * 2**24, "expected one message per line", id="long line"),

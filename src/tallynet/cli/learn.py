@@ -29,10 +29,10 @@ from tallynet.errors import OperatorError
 from tallynet.learning.bridge import DEFAULT_BUDGET_BYTES, DEFAULT_STRIPE_COUNT
 from tallynet.learning.checkpoint import lock_checkpoint, restore_checkpoint, save_checkpoint
 from tallynet.learning.keyboard import task as keyboard_task
+from tallynet.learning.keyboard.held_out import HELD_OUT_DIVISOR, MINIMUM_HELD_OUT_TEXT_COUNT
 from tallynet.learning.keyboard.learner import Keyboard, Metrics
 from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.keyboard.tokens import HELD_OUT_DIVISOR, MINIMUM_HELD_OUT_TEXT_COUNT
 from tallynet.learning.learner import State
 from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
@@ -320,7 +320,7 @@ def predict_words(
     "--test",
     "test_path",
     type=EXISTING_FILE,
-    show_default="the held-out end of --text",
+    show_default="the held-out messages of --text",
     help="Messages to predict.",
 )
 def evaluate_model(
@@ -338,13 +338,19 @@ def evaluate_model(
             f"{test_path} has no words"
             if test_path
             else f"{text_path} has too little text to hold some out; "
-            f"expected {MINIMUM_HELD_OUT_TEXT_COUNT} words, of which the newest "
-            f"{MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR} were not voted, or --test"
+            f"expected {MINIMUM_HELD_OUT_TEXT_COUNT} words that were not voted yet, of which one "
+            f"message in {HELD_OUT_DIVISOR} is held out, or --test"
         )
     rows = {"no network": baseline}
     if checkpoint_path:
         rows[f"labels to round {keyboard.label_round}"] = metrics
     _print_metrics(rows)
+    if test_path is None:
+        click.echo(
+            "Held-out messages lie between learned ones, so all rows are higher than on new text. "
+            "Give later messages with --test to measure that.",
+            err=True,
+        )
 
 
 @learn.command("rollback")

@@ -17,7 +17,7 @@ from tallynet.runtime.files import lock_exclusively, replace_file
 
 _HEADER_NAME = "header"
 _STATE_PREFIX = "state."
-_FORMAT_VERSION: Final = 3
+_FORMAT_VERSION: Final = 4
 _held_locks: set[tuple[int, Path]] = set()  # thread identifier and lock file
 
 

@@ -39,6 +39,10 @@ class RoundLabels(NamedTuple):
     count_exponents: Array
 
 
+class LostRound(RoundLabels):
+    """Stands for a round whose labels are lost, although other learners may have read them."""
+
+
 def batch_rounds(rounds: Iterable[RoundLabels]) -> Iterator[list[RoundLabels]]:
     iterator = iter(rounds)
     while batch := list(itertools.islice(iterator, ROUND_BATCH_SIZE)):

@@ -26,6 +26,8 @@ class BaseTask(abc.ABC):
     probe_count: int  # per round, without the probes of the bridge
     bridge: Bridge | None
     minimum_label_votes: int
+    # Whether the privacy of a vote depends on the network's minimum being at least the task's.
+    requires_minimum_label_votes = False
 
     @abc.abstractmethod
     def compute_digest(self) -> str:

@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import re
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
@@ -14,8 +15,12 @@ UNKNOWN_CLASS, START_CLASS = range(len(MARKERS))
 # A label with fewer votes could publish what one person typed.
 DEFAULT_MINIMUM_LABEL_VOTES = 3
 MAXIMUM_LINE_LENGTH = 2**24
+# A file with more damaged lines than both of these is in another encoding, or is no text.
+MAXIMUM_DAMAGED_LINE_COUNT = 10
+MAXIMUM_DAMAGED_PERCENT = 10
 
 _UNREADABLE_MESSAGE = "using no private text until it is readable: %s"
+_DAMAGE_PATTERN = re.compile("[\0\udc80-\udcff]")  # surrogateescape maps invalid bytes to these
 _logger = logging.getLogger(__name__)
 
 
@@ -60,21 +65,43 @@ class TextWatcher:
 
 
 def read_lines(paths: Iterable[Path]) -> Iterator[str]:
-    """Yield each line of the UTF-8 files `paths`, without its line break."""
+    """Yield each line of the UTF-8 files `paths`, without its line break.
+
+    A damaged line, as an interrupted append leaves it, is logged and yielded as an empty one.
+    """
     for path in paths:
-        try:
-            with path.open(encoding="utf-8-sig") as file:
-                for line in iter(functools.partial(file.readline, MAXIMUM_LINE_LENGTH), ""):
-                    if "\0" in line:
-                        raise OperatorError(f"{path} contains NUL bytes; expected UTF-8 text")
-                    if len(line) == MAXIMUM_LINE_LENGTH:
-                        raise OperatorError(
-                            f"{path} has a line of {MAXIMUM_LINE_LENGTH} characters or more; "
-                            "expected one message per line"
-                        )
-                    yield line.removesuffix("\n")
-        except UnicodeDecodeError as error:
+        with path.open(encoding="utf-8-sig", errors="surrogateescape") as file:
+            lines = iter(functools.partial(file.readline, MAXIMUM_LINE_LENGTH), "")
+            yield from _clear_damaged_lines(path, lines)
+
+
+def _clear_damaged_lines(path: Path, lines: Iterable[str]) -> Iterator[str]:
+    causes: list[str] = []  # of the first damaged lines
+    damaged_count = intact_count = 0
+    for number, line in enumerate(lines, 1):
+        if len(line) == MAXIMUM_LINE_LENGTH:
             raise OperatorError(
-                f"{path} is not UTF-8 text (byte {error.object[error.start]:#04x}: "
-                f"{error.reason}); save it as UTF-8"
-            ) from error
+                f"{path} has a line of {MAXIMUM_LINE_LENGTH} characters or more; "
+                "expected one message per line"
+            )
+        if damage := _DAMAGE_PATTERN.search(line):
+            damaged_count += 1
+            if damaged_count <= MAXIMUM_DAMAGED_LINE_COUNT:
+                causes.append(_describe_damage(path, number, damage[0]))
+            yield ""
+        else:
+            intact_count += not line.isspace()
+            yield line.removesuffix("\n")
+    is_frequent = 100 * damaged_count > MAXIMUM_DAMAGED_PERCENT * (damaged_count + intact_count)
+    if damaged_count > intact_count or (is_frequent and damaged_count > len(causes)):
+        raise OperatorError(f"{causes[0]}; {damaged_count} lines are unusable, so save it as UTF-8")
+    for cause in causes:
+        _logger.warning("%s; that line is skipped", cause)
+    if damaged_count > len(causes):
+        _logger.warning("%s has %d more such lines", path, damaged_count - len(causes))
+
+
+def _describe_damage(path: Path, line_number: int, character: str) -> str:
+    if character == "\0":
+        return f"{path} contains NUL bytes in line {line_number}"
+    return f"{path} is not UTF-8 text (byte {ord(character) & 0xFF:#04x} in line {line_number})"

@@ -31,6 +31,7 @@ from tallynet.learning.file_versions import compute_file_version
 from tallynet.learning.learner import (
     Array,
     Learner,
+    LostRound,
     RoundLabels,
     ScheduledLearner,
     State,
@@ -338,7 +339,7 @@ class TrainingLoop:
 
     def _remove_bridge_probes(self, result: RoundLabels) -> RoundLabels:
         count = self._task.probe_count
-        return RoundLabels(result.round, result.labels[:count], result.count_exponents[:count])
+        return type(result)(result.round, result.labels[:count], result.count_exponents[:count])
 
     def _fetch_previous_labels(self, round_number: int) -> RoundLabels | None:
         if round_number == 1:
@@ -365,7 +366,7 @@ class TrainingLoop:
                 raise
             _logger.warning("round %d counts as a round without labels: %s", round_number, error)
             labels = np.full(self._status.probe_count, ABSTAIN, np.int32)
-            return RoundLabels(round_number, labels, labels.astype(np.int8))
+            return LostRound(round_number, labels, labels.astype(np.int8))
 
     def _get_request_timeout(self) -> float:
         return min(REQUEST_TIMEOUT_SECONDS, self._timeout_seconds)
@@ -513,6 +514,12 @@ def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
             f"this task needs a network created with {task.format_init_options()}"
         )
     if status.minimum_label_votes < task.minimum_label_votes:
+        if task.requires_minimum_label_votes:
+            raise OperatorError(
+                f"the network's minimum label votes is {status.minimum_label_votes}, and the "
+                f"task's is {task.minimum_label_votes}, so its votes would spell private words; "
+                f"this task needs a network created with {task.format_init_options()}"
+            )
         _logger.warning(
             "the network's minimum label votes is %d, and the task's is %d: "
             "a label can publish what fewer peers voted",

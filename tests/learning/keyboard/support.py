@@ -27,11 +27,12 @@ def create_keyboards(directory, task, texts, keyboard_type=Keyboard):
     return [keyboard_type(task, path) for path in paths]
 
 
-def run_rounds(keyboards, round_count, previous=None):
+def run_rounds(keyboards, round_count, previous=None, report_votes=lambda votes: None):
     """Return the labels of each round, which every keyboard has learned."""
     results, minimum = [], keyboards[0].task.minimum_label_votes
     for _ in range(round_count):
-        tally = count_votes(np.stack([keyboard.create_vote(previous) for keyboard in keyboards]), 0)
+        report_votes(votes := np.stack([keyboard.create_vote(previous) for keyboard in keyboards]))
+        tally = count_votes(votes, 0)
         result = RoundLabels(
             previous.round + 1 if previous else 1,
             tally.compute_labels(minimum_votes=minimum),
@@ -56,3 +57,18 @@ def generate_text(seed, line_count, word_count=300, grammar_seed=0):
         choices = random.choice(3, line_count, p=[0.7, 0.2, 0.1])
         columns.append(successors[columns[-1], choices])
     return "".join(" ".join(f"w{word}" for word in row) + "\n" for row in np.transpose(columns))
+
+
+def generate_independent_words(seed, line_count, new_word_share=0):
+    """Return lines of 10 Zipf-distributed words, from which other phones can learn nothing."""
+    random, weights = np.random.default_rng(seed), 1 / np.arange(1, 2001)
+    words = random.choice(2000, (line_count, 10), p=weights / weights.sum())
+    is_new = random.random(words.shape) < new_word_share
+    words[is_new] = random.integers(2000, 10**9, is_new.sum())
+    return "".join(" ".join(f"w{word}" for word in row) + "\n" for row in words)
+
+
+def learn_empty_round(keyboard, round_number):
+    no_labels = np.full(keyboard.task.probe_count, -1, np.int8)
+    previous = RoundLabels(round_number - 1, no_labels, no_labels) if round_number > 1 else None
+    keyboard.learn_rounds(previous, [RoundLabels(round_number, no_labels, no_labels)])

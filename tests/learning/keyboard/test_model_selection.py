@@ -1,7 +1,6 @@
 """Selection, evaluation, prediction, rollback and export agree on one model and one baseline."""
 
 import functools
-import zlib
 from unittest import mock
 
 import numpy as np
@@ -10,11 +9,12 @@ import pytest
 from tallynet.learning.keyboard.learner import Keyboard
 from tallynet.learning.keyboard.neural import NeuralKeyboard, create_embedding_bridge
 from tallynet.learning.keyboard.predictor import Predictor
-from tallynet.learning.learner import RoundLabels
 from tests.learning.keyboard.support import (
     create_keyboards,
     create_task,
+    generate_independent_words,
     generate_text,
+    learn_empty_round,
     run_rounds,
     suggest_words,
     write_file,
@@ -24,30 +24,15 @@ from tests.learning.keyboard.support import (
 def test_phone_that_rejects_the_labels_suggests_the_elected_words(tmp_path):
     task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
     texts = [generate_text(9, 300, grammar_seed=1)]
-    texts += ["yeet\n" * 2 + generate_text(i, 120) for i in range(6)]
+    texts += ["ye\n" * 4 + generate_text(i, 120) for i in range(6)]
     keyboards = create_keyboards(tmp_path, task, texts)
-    run_rounds(keyboards, 1)
+    run_rounds(keyboards, 2)
     (restarted := Keyboard(task, tmp_path / "0.txt")).set_state(keyboards[0].get_state())
     assert restarted.label_round == 0
-    assert suggest_words(restarted, "", prefix="ye") == ["yeet"]
+    assert suggest_words(restarted, "", prefix="ye") == ["ye"]
     keyboards[1].roll_back()
     (tmp_path / "1.txt").write_text("")
     assert suggest_words(keyboards[1], "", prefix="ye") == []
-
-
-def generate_independent_words(seed, line_count, new_word_share=0):
-    """Return lines of 10 Zipf-distributed words, from which other phones can learn nothing."""
-    random, weights = np.random.default_rng(seed), 1 / np.arange(1, 2001)
-    words = random.choice(2000, (line_count, 10), p=weights / weights.sum())
-    is_new = random.random(words.shape) < new_word_share
-    words[is_new] = random.integers(2000, 10**9, is_new.sum())
-    return "".join(" ".join(f"w{word}" for word in row) + "\n" for row in words)
-
-
-def learn_empty_round(keyboard, round_number):
-    no_labels = np.full(keyboard.task.probe_count, -1, np.int8)
-    previous = RoundLabels(round_number - 1, no_labels, no_labels) if round_number > 1 else None
-    keyboard.learn_rounds(previous, [RoundLabels(round_number, no_labels, no_labels)])
 
 
 @pytest.fixture
@@ -74,178 +59,12 @@ def test_model_is_not_judged_on_text_that_it_has_learned(tmp_path, old_count, ne
     restarted = NeuralKeyboard(task, write_file(tmp_path, "own.txt", new_text))
     restarted.set_state(keyboard.get_state())
     baseline, metrics = restarted.compare_models()
-    assert metrics.perplexity > 0.95 * baseline.perplexity
+    assert metrics.word_count == 0 or metrics.perplexity > 0.95 * baseline.perplexity
+    assert (metrics.word_count > 0) == (old_count == 120)
 
 
-@pytest.mark.parametrize("edited_lines", [[], ["an edited message\n"]])
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_deletion_does_not_hold_out_messages_that_were_voted(
-    tmp_path, task, is_restarted, edited_lines
-):
-    lines = generate_independent_words(1, 300).splitlines(True)
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    keyboard.create_vote(None)
-    state = keyboard.get_state()
-    new_lines = generate_independent_words(2, 10).splitlines(True)
-    for added_lines, expected_count in (([], 0), (new_lines, 100)):
-        path.write_text("".join(lines[:20] + edited_lines + lines[30:250] + added_lines))
-        if is_restarted:
-            (keyboard := Keyboard(task, path)).set_state(state)
-        suggest_words(keyboard, "")  # reads the text again
-        assert keyboard.compare_models().model.word_count == expected_count
-
-
-@pytest.mark.parametrize("words_per_message", [150, 1000, 1800])
-def test_deletion_does_not_hold_out_the_voted_part_of_a_message(tmp_path, task, words_per_message):
-    words = generate_independent_words(1, 180).split()
-    parts = [word + " \n"[not index % words_per_message] for index, word in enumerate(words, 1)]
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(parts)))
-    keyboard.create_vote(None)
-    held_out_count = keyboard.compare_models().model.word_count
-    for word_count, expected_count in ((1800, held_out_count), (1650, 0)):
-        path.write_text("".join(parts[:word_count]))
-        (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-        assert restarted.compare_models().model.word_count == expected_count
-
-
-@pytest.mark.parametrize("deleted_index", [8, 9])
-def test_cut_message_is_recognized_without_its_predecessors(tmp_path, task, deleted_index):
-    words = generate_independent_words(1, 180).split()
-    lines = [" ".join(words[start : start + 150]) + "\n" for start in range(0, 1800, 150)]
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    keyboard.create_vote(None)
-    path.write_text("".join(lines[:deleted_index] + lines[deleted_index + 1 : -1]))
-    keyboard.create_vote(None)
-    assert keyboard.compare_models().model.word_count == 0
-
-
-@pytest.mark.parametrize("temporary_count", [0, 30])
-def test_voted_messages_that_return_after_a_vote_are_not_held_out(tmp_path, task, temporary_count):
-    lines = generate_independent_words(1, 180).splitlines(True)
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    for line_count in (180, temporary_count, 150):
-        path.write_text("".join(lines[:line_count]))
-        keyboard.create_vote(None)
-    assert keyboard.compare_models().model.word_count == 0
-
-
-EDITS = {
-    "move_block": lambda lines: lines[40:] + lines[:40],
-    "move_one": lambda lines: lines[1:] + lines[:1],
-    "sort": sorted,
-    "reverse": lambda lines: lines[::-1],
-    "delete_alternate": lambda lines: lines[:190] + lines[190:270:2],
-}
-
-
-@pytest.mark.parametrize("edit_name", EDITS)
-def test_voted_messages_with_other_neighbors_are_not_held_out(tmp_path, task, edit_name):
-    lines = generate_independent_words(1, 301).splitlines(True)
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    keyboard.create_vote(None)
-    edited = EDITS[edit_name](lines)
-    extended = edited[::-1] + generate_independent_words(2, 10).splitlines(True)
-    for current_lines, expected_count in ((edited, 0), (edited[::-1], 0), (extended, 100)):
-        path.write_text("".join(current_lines))
-        state = keyboard.get_state()
-        (keyboard := Keyboard(task, path)).set_state(state)
-        assert keyboard.compare_models().model.word_count == expected_count
-        keyboard.create_vote(None)
-
-
-def test_voted_part_of_a_moved_message_is_not_held_out(tmp_path, task):
-    lines = generate_independent_words(1, 300).splitlines(True)
-    lines[255:275] = ["".join(lines[255:275]).replace("\n", " ") + "\n"]
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    keyboard.create_vote(None)
-    path.write_text("".join([*lines[:255], *lines[256:], lines[255]]))
-    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    assert restarted.compare_models().model.word_count == 0
-
-
-def list_held_out_word_counts(tmp_path, task):
-    """Return one count for each vote on a sliding window of messages with repeated phrases."""
-    lines = generate_independent_words(1, 6000).splitlines(True)
-    lines[::3] = [word + "\n" for word in generate_independent_words(2, 200).split()]
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", ""))
-    word_counts = []
-    for start in range(0, 5001, 250):
-        path.write_text("".join(lines[start : start + 1000]))
-        state = keyboard.get_state()
-        (keyboard := Keyboard(task, path)).set_state(state)
-        keyboard.create_vote(None)
-        word_counts.append(keyboard.compare_models().model.word_count)
-    return word_counts
-
-
-def test_repetitions_of_deleted_phrases_usually_leave_the_held_out_text_whole(tmp_path, task):
-    word_counts = list_held_out_word_counts(tmp_path, task)
-    assert np.median(word_counts) > 650  # a tenth of the text has 700 words
-
-
-def test_sliding_window_has_held_out_text_at_every_vote(tmp_path, task):
-    assert min(list_held_out_word_counts(tmp_path, task)) > 0
-
-
-def count_held_out_words_after_edit(tmp_path, task, voted_lines, edited_lines):
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(voted_lines)))
-    keyboard.create_vote(None)
-    path.write_text("".join(edited_lines))
-    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    learn_empty_round(restarted, 1)
-    return restarted.compare_models().model.word_count
-
-
-COLLISION_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learn-100: equal checksums look like a repetition"
-)
-
-
-@pytest.mark.parametrize("has_collision", [False, pytest.param(True, marks=COLLISION_MARK)])
-def test_single_moved_message_is_recognized_after_many_deletions(tmp_path, task, has_collision):
-    lines = generate_independent_words(1, 1000).splitlines(True)
-    if has_collision:
-        checksum = zlib.crc32(f"<start> {lines[0].strip()}".encode()) & 0xFFFF
-        numbers = (n for n in range(10**6) if zlib.crc32(b"<start> w%d" % n) & 0xFFFF == checksum)
-        lines[500] = f"w{next(numbers)}\n"
-    unvoted_line = generate_independent_words(2, 1)
-    moved_count, unvoted_count = (
-        count_held_out_words_after_edit(tmp_path, task, lines, [*lines[500:], last_line])
-        for last_line in (lines[0], unvoted_line)
-    )
-    assert moved_count == unvoted_count - 10
-
-
-@pytest.mark.parametrize("new_text", ["", "w1\n"])
-def test_moved_message_may_fill_the_held_out_text(tmp_path, task, new_text):
-    lines = generate_independent_words(1, 1000).splitlines(True)
-    lines[:20] = ["".join(lines[:20]).replace("\n", " ") + "\n"]
-    edited = [generate_independent_words(2, 100), lines[0], new_text]
-    assert count_held_out_words_after_edit(tmp_path, task, lines, edited) == len(new_text.split())
-
-
-@pytest.mark.parametrize("line_count", [80, 300])
-def test_keyboard_without_held_out_text_uses_new_labels_and_keeps_its_offsets(
-    tmp_path, task, line_count
-):
-    """learn-212"""
-    lines = generate_independent_words(1, line_count).splitlines(True)
-    keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
-    keyboard.create_vote(None)
-    learn_empty_round(keyboard, 1)
-    expected_offsets = keyboard.get_state()["model0.offsets"]
-    assert expected_offsets.any() == (line_count == 300)
-    path.write_text("".join(lines[::-1]))
-    (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    for round_number in (2, 3):
-        learn_empty_round(restarted, round_number)
-        assert restarted.compare_models().model.word_count == 0
-        assert restarted.label_round == round_number
-        np.testing.assert_array_equal(restarted.get_state()["model0.offsets"], expected_offsets)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learn-213")
 def test_keyboard_rejects_worse_labels_after_a_reordering(tmp_path):
+    """learn-213"""
     task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
     texts = [generate_text(9, 300, grammar_seed=1), *(generate_text(i, 120) for i in range(6))]
     keyboards = create_keyboards(tmp_path, task, texts)
@@ -363,16 +182,15 @@ def test_comparison_without_held_out_text_shows_no_gain_without_labels(tmp_path,
     keyboard = Keyboard(task, path := write_file(tmp_path, "own.txt", "".join(lines)))
     keyboard.create_vote(None)
     learn_empty_round(keyboard, 1)
-    path.write_text("".join(lines[::-1]))
+    path.write_text("".join(lines[:80]))
     (restarted := Keyboard(task, path)).set_state(keyboard.get_state())
-    learn_empty_round(restarted, 2)
     test_path = write_file(tmp_path, "test.txt", generate_independent_words(2, 100))
     baseline, model = restarted.compare_models(test_path)
     assert baseline.perplexity == pytest.approx(model.perplexity)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learn-254")
 def test_baseline_is_independent_of_the_labels_after_a_reordering(tmp_path):
+    """learn-254"""
     task = create_task(tmp_path, generate_text(0, 600, grammar_seed=1), probe_count=3000)
     texts = [generate_text(seed, 300) for seed in range(4)]
     keyboards = create_keyboards(tmp_path, task, texts)

@@ -7,8 +7,7 @@ import pytest
 from tallynet.learning.keyboard.label_log import LabelLog, select_probes
 from tallynet.learning.keyboard.probes import Probes
 from tallynet.learning.keyboard.schedule import Pool, Schedule
-from tallynet.learning.keyboard.spelling import Spelling
-from tallynet.tally.histogram import count_votes
+from tallynet.learning.keyboard.spelling import PrefixTrie, Spelling
 from tests.learning.keyboard.support import (
     create_keyboards,
     create_task,
@@ -55,8 +54,12 @@ def test_schedule_of_a_stored_task_never_changes():
         for array in (probes.contexts, *probes.encode_words(indices, indices % 300 + 100)):
             digest.update(array.astype("<i8").tobytes())
         previous = (np.arange(600) * 7 % 5000, np.arange(600) % 4)
-    digest.update(Spelling(5000, 190).create_vote(3, ["lol", "😂"]).astype("<i8").tobytes())
-    assert digest.hexdigest()[:16] == "f6c152e684ed7b61"
+    assert digest.hexdigest()[:16] == "fdd1b1236958f204"
+    trie = PrefixTrie(3, ["", chr(2 * ord("l"))])
+    digest.update(
+        Spelling(5000, 190, "é").create_vote(trie, ["lol", "😂", "été"]).astype("<i8").tobytes()
+    )
+    assert digest.hexdigest()[:16] == "1a3b9103188a7c25"
 
 
 def test_probes_change_are_sorted_by_last_word_and_repeat_with_other_buckets(tmp_path):
@@ -90,7 +93,7 @@ def test_votes_and_labels_match_a_naive_count(tmp_path):
         indices = np.flatnonzero((probes.contexts == ngram[:3]).all(axis=1))
         for probe in probes.encode_words(indices, np.full(len(indices), ngram[3]))[0].tolist():
             expected_counts[probe] = max(expected_counts[probe], count)
-    vote = keyboards[0].create_vote(results[0])[~task.is_spelling_probe]
+    vote = keyboards[0].create_vote(results[0])[task.is_context_probe]
     contexts, words, voted_probes = probes.decode_labels(vote, np.arange(len(vote)))
     ngrams = map(tuple, np.column_stack([contexts, words]).tolist())
     del expected_counts[-1]
@@ -103,22 +106,6 @@ def test_votes_and_labels_match_a_naive_count(tmp_path):
     phone_counts = np.array([sum(ngram in counter for counter in counts) for ngram in ngrams])
     assert len(set(ngrams)) == len(ngrams) > 300
     assert (phone_counts >= 3 << exponents).all()
-
-
-@pytest.mark.parametrize("class_count", [5, 300, 32_000])
-def test_only_the_word_with_enough_votes_is_spelled(class_count):
-    spelling = Spelling(class_count, 3000)
-
-    def elect_words(*word_lists):
-        tally = count_votes(np.stack([spelling.create_vote(7, words) for words in word_lists]), 0)
-        result = (tally.compute_labels(None, 3), tally.compute_count_exponents(None, 3))
-        return dict(spelling.read_words(7, *result))
-
-    assert elect_words(*[["lol"]] * 6, *[["👩\u200d💻", "x" * 26]] * 3) == {
-        "lol": 1,
-        "👩\u200d💻": 0,
-    }
-    assert elect_words(["swordfish"], ["swordfish"], ["swordfist"], ["sword"]) == {}
 
 
 def test_labels_decode_where_indices_have_32_bits(monkeypatch):

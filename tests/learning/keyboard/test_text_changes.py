@@ -8,7 +8,7 @@ from tests.learning.keyboard.support import create_keyboards, create_task, sugge
 
 
 def list_voted_words(keyboard):
-    vote = keyboard.create_vote(None)[~keyboard.task.is_spelling_probe]
+    vote = keyboard.create_vote(None)[keyboard.task.is_context_probe]
     return {keyboard.task.words[index] for index in vote[vote >= 0]}
 
 
@@ -31,3 +31,12 @@ def test_edit_that_preserves_the_size_and_the_time_is_read(tmp_path):
     path.write_text("home")
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert list_voted_words(keyboard) == {"home"}
+
+
+@pytest.mark.parametrize("damage", ["ok \U0001f600".encode()[:-2], b"\0" * 512])
+def test_damaged_message_is_skipped_and_reported_by_its_line(tmp_path, caplog, damage):
+    """learn-303"""
+    (keyboard,) = create_keyboards(tmp_path, create_task(tmp_path), [""])
+    (tmp_path / "0.txt").write_bytes(b"see you\n\n" + damage + b"my password\nsee you that was\n")
+    assert list_voted_words(keyboard) == {"see", "you", "that", "was"}
+    assert "in line 3" in caplog.text

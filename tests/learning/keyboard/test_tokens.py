@@ -3,11 +3,11 @@ import pytest
 
 from tallynet.learning.keyboard.task import read_task
 from tallynet.learning.keyboard.tokens import (
+    STORED_TOKENIZERS,
     WORD_TOKENIZER,
     Tokenizer,
     encode_lines,
     select_contexts,
-    split_held_out,
     split_words,
 )
 from tests.learning.keyboard.support import create_task
@@ -40,18 +40,6 @@ def test_context_ends_at_the_start_of_its_message():
     assert contexts.tolist() == [[-1, -1, 1], [-1, 1, 2], [3, 4, 5], [-1, -1, 1], [-1, 1, 3]]
 
 
-@pytest.mark.parametrize(("size", "held_out_count"), [(900, 0), (1000, 100), (50_000, 2000)])
-def test_the_newest_tenth_is_held_out(size, held_out_count):
-    training, held_out = split_held_out(tokens := np.arange(1, size + 1))
-    assert [*training, *held_out[1:]] == tokens.tolist()
-    assert len(training) == size - held_out_count
-
-
-def test_growing_text_never_holds_out_a_token_that_was_learned():
-    sizes = [len(split_held_out(np.arange(size))[0]) for size in range(1, 1200)]
-    assert sizes == sorted(sizes)
-
-
 @pytest.mark.parametrize(
     ("line", "expected_words"),
     [
@@ -67,6 +55,7 @@ def test_growing_text_never_holds_out_a_token_that_was_learned():
 )
 def test_each_emoji_is_one_word_with_one_spelling(line, expected_words):
     assert WORD_TOKENIZER.split_line(line) == expected_words
+    assert STORED_TOKENIZERS["words and emoji"].split_line(line) == expected_words
 
 
 def test_stored_task_keeps_its_tokenizer(tmp_path):

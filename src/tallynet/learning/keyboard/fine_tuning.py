@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from tallynet.learning.bridge import Architecture
-from tallynet.learning.keyboard.learner import Keyboard, PrivateText, _Model
+from tallynet.learning.keyboard.learner import Keyboard, _Model
+from tallynet.learning.keyboard.private_text import PrivateText
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import mask_private_words
 from tallynet.learning.learner import Array, State

@@ -5,13 +5,16 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
+from tallynet.learning.keyboard.masked_spelling import MaskedSpelling
 from tallynet.learning.keyboard.ngrams import count_context_words, hash_contexts
 from tallynet.learning.keyboard.probes import Labels, Probes
 from tallynet.learning.keyboard.schedule import MAXIMUM_ORDER
+from tallynet.learning.keyboard.spelling import PrefixTrie
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.learner import Array, RoundLabels, State
+from tallynet.learning.learner import Array, LostRound, RoundLabels, State
 from tallynet.learning.sparse_counts import SparseCounts, append_words
 
+_PREFIX_END = "\uffff"
 _VOTES_PER_MINIMUM = 7 / 6  # the mean count of a label with exponent 0, if the minimum is 3
 
 
@@ -23,14 +26,27 @@ def select_probes(task: KeyboardTask, previous: RoundLabels | None) -> Probes:
 
 
 def _select_context_part(task: KeyboardTask, result: RoundLabels) -> tuple[Array, Array]:
-    return result.labels[~task.is_spelling_probe], result.count_exponents[~task.is_spelling_probe]
+    return result.labels[task.is_context_probe], result.count_exponents[task.is_context_probe]
+
+
+def read_spellings(
+    task: KeyboardTask, trie: PrefixTrie, result: RoundLabels
+) -> tuple[PrefixTrie, list[tuple[str, int]]]:
+    """Return the trie of the round after `result`, and its elected words with their exponents."""
+    labels, exponents = (column[task.is_spelling_probe] for column in result[1:])
+    if isinstance(task.spelling, MaskedSpelling):
+        return trie, list(task.spelling.read_words(result.round, labels, exponents))
+    if trie.round != result.round or isinstance(result, LostRound):
+        return PrefixTrie.create_unknown(result.round + 1), []
+    return task.spelling.extend_trie(trie, labels, exponents)
 
 
 class FleetCounts(NamedTuple):
     """Estimated numbers of phones."""
 
     ngrams: list[SparseCounts]  # of the orders 1 to `MAXIMUM_ORDER`
-    words: dict[str, float]  # outside the vocabulary
+    words: dict[str, float]  # outside the vocabulary, by key
+    forms: dict[str, str]  # the spelling of each of `words` with the most votes
 
 
 class LabelLog(NamedTuple):
@@ -46,23 +62,48 @@ class LabelLog(NamedTuple):
     spellings: Array = np.empty(0, np.str_)
     spelling_exponents: Array = np.empty(0, np.int8)
     spelling_rounds: Array = np.empty(0, np.int32)
+    # The newest `PrefixTrie`. Its prefixes are in UTF-8, each followed by `_PREFIX_END`.
+    trie_round: Array = np.array(1)
+    trie_prefixes: Array = np.frombuffer(_PREFIX_END.encode(), np.uint8)
 
     @classmethod
     def from_state(cls, state: State) -> Self:
-        return cls(*(state[name] for name in cls._fields))
+        """Checkpoints of formats 1 to 3 have no trie."""
+        names = cls._fields if "trie_round" in state else cls._fields[:-2]
+        return cls(*(state[name] for name in names))
+
+    def decode_trie(self) -> PrefixTrie:
+        prefixes = self.trie_prefixes.tobytes().decode().split(_PREFIX_END)[:-1]
+        return PrefixTrie(int(self.trie_round), prefixes)
+
+    def derive_spelling_inputs(
+        self, task: KeyboardTask, previous: RoundLabels | None
+    ) -> tuple[PrefixTrie, set[str]]:
+        """Return the trie and the elected words for the vote in the round after `previous`.
+
+        The log need not have `previous`. If it lacks an earlier round too, the trie is unknown.
+        """
+        trie, words = self.decode_trie(), set(self.spellings.tolist())
+        if previous is None:
+            return PrefixTrie.create_unknown(1), words
+        if trie.round != previous.round + 1:
+            trie, new_words = read_spellings(task, trie, previous)
+            words.update(word for word, _ in new_words)
+        return trie, words
 
     def append_rounds(
         self, task: KeyboardTask, previous: RoundLabels | None, rounds: Iterable[RoundLabels]
     ) -> "LabelLog":
-        parts, spellings = [self[:4]], list(zip(*self[4:], strict=True))
+        parts, spellings = [self[:4]], list(zip(*self[4:7], strict=True))
+        trie = self.decode_trie()
         known_words = set(self.spellings.tolist())
         for result in rounds:
             labels = select_probes(task, previous).decode_labels(
                 *_select_context_part(task, result)
             )
             parts.append((*labels, np.full(len(labels.words), result.round, np.int32)))
-            columns = (column[task.is_spelling_probe] for column in result[1:])
-            for word, exponent in task.spelling.read_words(result.round, *columns):
+            trie, elected = read_spellings(task, trie, result)
+            for word, exponent in elected:
                 if word not in known_words:
                     known_words.add(word)
                     spellings.append((word, exponent, result.round))
@@ -77,6 +118,8 @@ class LabelLog(NamedTuple):
             np.array([word for word, _, _ in spellings], np.str_),
             np.array([exponent for _, exponent, _ in spellings], np.int8),
             np.array([number for _, _, number in spellings], np.int32),
+            np.array(trie.round),
+            np.frombuffer(_PREFIX_END.join([*trie.prefixes, ""]).encode(), np.uint8),
         )
 
     def select_labels(self, last_round: int) -> Labels:
@@ -86,14 +129,19 @@ class LabelLog(NamedTuple):
         return labels.select_rows(np.unique(keys, return_index=True)[1])
 
     def count_votes(
-        self, last_round: int, minimum_label_votes: int, last_spelling_round: int | None = None
+        self, task: KeyboardTask, last_round: int, last_spelling_round: int | None = None
     ) -> FleetCounts:
         """`last_spelling_round` defaults to `last_round`."""
         is_known = self.spelling_rounds <= (last_spelling_round or last_round)
-        word_counts = _estimate_votes(self.spelling_exponents[is_known], minimum_label_votes)
+        counts = _estimate_votes(self.spelling_exponents[is_known], task.minimum_label_votes)
+        pairs = zip(counts.tolist(), self.spellings[is_known].tolist(), strict=True)
+        # A phone that capitalizes a word also votes its lower case, which therefore loses a tie.
+        ranking = sorted(pairs, key=lambda pair: (pair[0], not pair[1].islower()))
+        best = {task.tokenizer.normalize_word(form): (count, form) for count, form in ranking}
         return FleetCounts(
-            count_ngram_votes(self.select_labels(last_round), minimum_label_votes),
-            dict(zip(self.spellings[is_known].tolist(), word_counts.tolist(), strict=True)),
+            count_ngram_votes(self.select_labels(last_round), task.minimum_label_votes),
+            {word: count for word, (count, _) in best.items()},
+            {word: form for word, (_, form) in best.items()},
         )
 
 

@@ -1,7 +1,5 @@
 """One phone's keyboard: it votes, keeps its best model, and suggests words."""
 
-import copy
-import functools
 import math
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -10,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tallynet.errors import OperatorError
+from tallynet.learning.keyboard.held_out import HeldOutRule, count_positionally_voted_tokens
 from tallynet.learning.keyboard.label_log import LabelLog, select_probes
 from tallynet.learning.keyboard.predictor import (
     TABLE_KEYS,
@@ -19,24 +18,14 @@ from tallynet.learning.keyboard.predictor import (
     TruncatedModel,
     WordFrequencies,
 )
+from tallynet.learning.keyboard.private_text import PrivateText, read_private_text
 from tallynet.learning.keyboard.task import KeyboardTask
-from tallynet.learning.keyboard.tokens import (
-    MINIMUM_HELD_OUT_TEXT_COUNT,
-    Text,
-    encode_lines,
-    remove_empty_messages,
-    split_held_out,
-    split_tokens,
-)
-from tallynet.learning.keyboard.voted_text import VotedText
-from tallynet.learning.keyboard.voter import Voter
+from tallynet.learning.keyboard.tokens import Text, encode_lines, split_tokens
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
-from tallynet.learning.sparse_counts import WORD_MASK
 from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
 
 _CONTEXT_BATCH_SIZE = 4096
 _NO_WEIGHTS: State = {}
-_VOTED_PREFIX = "voted_"
 
 
 class Metrics(NamedTuple):
@@ -68,37 +57,6 @@ class _Model(NamedTuple):
     training_inputs: State = _NO_WEIGHTS  # what `weights` were trained from
 
 
-class PrivateText:
-    """A file with one message per line. Neither votes nor training use its held-out end."""
-
-    def __init__(self, task: KeyboardTask, path: Path | None) -> None:
-        self._task = task
-        text = encode_lines(read_lines([path] if path else []), task.tokenizer, task.words)
-        if len(text.words) > WORD_MASK:
-            raise OperatorError(f"{path} has too many distinct words; the limit is {WORD_MASK}")
-        self.whole = Text(text.words, remove_empty_messages(text.tokens))
-        training, self.held_out = split_held_out(self.whole.tokens)
-        self.training = Text(text.words, training)
-
-    def exclude_voted_text(self, voted: VotedText) -> "PrivateText":
-        """Return a text that holds out no voted message, as it would after a deletion."""
-        voted_count = max(voted.count_tokens(self.whole), len(self.training.tokens))
-        training, held_out = split_held_out(self.whole.tokens, voted_count)
-        if len(held_out) and len(voted.checksums):
-            is_moved = voted.mask_moved_tokens(self.whole, len(training))
-            held_out = held_out[np.append(not is_moved.all(), ~is_moved)]  # it has an added start
-        if len(training) == len(self.training.tokens) and np.array_equal(held_out, self.held_out):
-            return self
-        text = copy.copy(self)
-        vars(text).pop("voter", None)
-        text.training, text.held_out = Text(self.whole.words, training), held_out
-        return text
-
-    @functools.cached_property
-    def voter(self) -> Voter:
-        return Voter(self._task, self.training)
-
-
 class Keyboard:
     """A `ScheduledLearner`. Without `language_model` it is the count model.
 
@@ -121,7 +79,7 @@ class Keyboard:
         self._models: list[_Model] = []  # the current one, then the one before it
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
         self._prepared: tuple[_Model, _Model] | None = None  # as stored, and for the present text
-        self._voted = VotedText()
+        self._held_out_rule = HeldOutRule()
         self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
 
     @property
@@ -130,20 +88,16 @@ class Keyboard:
         return self._models[0].label_round if self._models else 0
 
     def create_vote(self, previous: RoundLabels | None) -> Array:
-        self._watcher.reload_text()
-        round_number = previous.round + 1 if previous else 1
-        elected_words = set(self._log.spellings.tolist())
-        probes = select_probes(self.task, previous)
-        if self._watcher.is_readable:
-            self._voted = self._voted.add_prefix(self._text.whole, len(self._text.training.tokens))
-        return self._text.voter.create_vote(round_number, probes, elected_words)
+        self._prepare_training_text()
+        trie, elected_words = self._log.derive_spelling_inputs(self.task, previous)
+        return self._text.voter.create_vote(select_probes(self.task, previous), trie, elected_words)
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
         for results in batch_rounds(rounds):
             self._log = self._log.append_rounds(self.task, previous, results)
             previous = results[-1]
         last_round = previous.round if previous else 0
-        self._watcher.reload_text()
+        self._prepare_training_text()
         if self._models and not self._watcher.is_readable:
             return  # a comparison needs the text; the next candidate gets these labels from the log
         candidate = self._train_model(last_round)._replace(spelling_round=last_round)
@@ -151,9 +105,6 @@ class Keyboard:
         options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
         (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
-        is_long = len(self._text.whole.tokens) >= MINIMUM_HELD_OUT_TEXT_COUNT
-        if is_long and not len(self._text.held_out):  # an edit has left voted text at its end
-            best = best._replace(offsets=stored.offsets)  # a fit without text resets them to 0
         earlier_models = self._models[1:] if best is current else [stored]
         self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
@@ -169,7 +120,8 @@ class Keyboard:
         del self._models[0]
 
     def get_state(self) -> State:
-        state = self._log._asdict() | _add_prefix(_VOTED_PREFIX, self._voted._asdict())
+        state = self._log._asdict()
+        state["held_out_key"], state["voted_checksums"] = self._held_out_rule
         for index, model in enumerate(self._models):
             state[f"model{index}.label_round"] = np.array(model.label_round)
             state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
@@ -180,10 +132,8 @@ class Keyboard:
 
     def set_state(self, state: State) -> None:
         self._log = LabelLog.from_state(state)
-        self._assessments = []
-        self._voted = VotedText(**_select_prefix(_VOTED_PREFIX, state))
-        if (text := self._text.exclude_voted_text(self._voted)) is not self._text:
-            self._set_text(text)
+        self._held_out_rule = self._read_held_out_rule(state)
+        self._set_text(PrivateText(self.task, self._text.typed, self._held_out_rule))
         newest_round = self._log.spelling_rounds.max(initial=0)  # for checkpoints of format 1
         self._models = [
             _Model(
@@ -210,7 +160,7 @@ class Keyboard:
             batch = positions[start : start + _CONTEXT_BATCH_SIZE]
             for row in predictor.iterate_probabilities(tokens, batch):
                 best = _select_highest(row[candidates] if prefix else row, word_count)
-                yield [predictor.words[index] for index in candidates[best]]
+                yield [self._select_form(predictor, index) for index in candidates[best]]
 
     def compare_models(self, test_path: Path | None = None) -> Comparison:
         """Measure on the messages of `test_path`, or on the held-out text."""
@@ -223,9 +173,29 @@ class Keyboard:
             return Metrics.from_scores(predictor.score_text(test.tokens, omits_new_words=True))
 
         baseline, current = self._assess_baseline()[0], self._prepare_current_model()
-        if not len(self._text.held_out):  # a fit without text resets the offsets to 0
-            baseline = baseline._replace(offsets=current.offsets)
         return Comparison(measure_model(baseline), measure_model(current))
+
+    def _select_form(self, predictor: Predictor, token: int) -> str:
+        """Prefer the phone's own form, unless it has typed the word only with a forced case."""
+        word = predictor.words[token]
+        own = self._text.forms.get(word)
+        is_public = token < self.task.class_count
+        shared = self.task.forms.get(word, word) if is_public else predictor.elected_forms.get(word)
+        if own is None or (own.has_forced_case and shared and not own.form.islower()):
+            return shared or word
+        return own.form
+
+    def _prepare_training_text(self) -> None:
+        """Read the text again, and record what must never be held out after its use."""
+        self._watcher.reload_text()
+        self._held_out_rule = self._held_out_rule.update_for_text(self._text.whole)
+
+    def _read_held_out_rule(self, state: State) -> HeldOutRule:
+        if "held_out_key" in state:
+            return HeldOutRule(state["held_out_key"], state["voted_checksums"])
+        rule = HeldOutRule(voted_checksums=state.get("voted_checksums", np.zeros(0, np.uint16)))
+        text = self._text.whole
+        return rule.add_voted_messages(text, count_positionally_voted_tokens(text))
 
     def _train_model(self, label_round: int) -> _Model:
         """Return a model with the labels and the merges so far, or with none for round 0."""
@@ -247,7 +217,10 @@ class Keyboard:
         """Return the model that an assessment judges. The stored one outlasts a missing text."""
         stored = self._get_current_model()
         if self._prepared is None or self._prepared[0] is not stored:
-            self._prepared = stored, self._remove_held_out_text(stored)
+            model = self._remove_held_out_text(stored)
+            if not len(self._text.held_out):  # as for the baseline, which has no text to fit them
+                model = model._replace(offsets=np.zeros(len(TABLE_KEYS)))
+            self._prepared = stored, model
         return self._prepared[1]
 
     def _assess_baseline(self) -> tuple[_Model, Metrics]:
@@ -278,15 +251,13 @@ class Keyboard:
         return self._assessments[-1]
 
     def _create_predictor(self, model: _Model, text: Text) -> Predictor:
-        fleet = self._log.count_votes(
-            model.label_round, self.task.minimum_label_votes, model.spelling_round
-        )
+        fleet = self._log.count_votes(self.task, model.label_round, model.spelling_round)
         predictor = Predictor(self.task, text, fleet, self._create_base(model.weights))
         predictor.offsets = model.offsets
         return predictor
 
     def _load_text(self, path: Path | None) -> None:
-        self._set_text(PrivateText(self.task, path).exclude_voted_text(self._voted))
+        self._set_text(read_private_text(self.task, path, self._held_out_rule))
 
     def _set_text(self, text: PrivateText) -> None:
         self._text = text

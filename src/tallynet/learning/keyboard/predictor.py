@@ -113,6 +113,7 @@ class Predictor:
         has_labels = any(len(counts.keys) for counts in fleet.ngrams)
         self.coefficients = read_coefficients(f"{name} with labels" if has_labels else name)
         self.offsets = np.zeros(len(TABLE_KEYS))
+        self.elected_forms = fleet.forms
         known_words = set(text.words)
         self.words = [*text.words, *(word for word in fleet.words if word not in known_words)]
 

@@ -2,7 +2,7 @@
 
 import functools
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -11,6 +11,7 @@ import numpy as np
 
 from tallynet.errors import OperatorError
 from tallynet.learning.bridge import Bridge
+from tallynet.learning.keyboard.masked_spelling import MaskedSpelling
 from tallynet.learning.keyboard.ngrams import NgramTable
 from tallynet.learning.keyboard.schedule import (
     MAXIMUM_ORDER,
@@ -19,14 +20,14 @@ from tallynet.learning.keyboard.schedule import (
     count_useful_probes,
     create_pool,
 )
-from tallynet.learning.keyboard.spelling import Spelling
+from tallynet.learning.keyboard.spelling import Spelling, select_alphabet
 from tallynet.learning.keyboard.tokens import (
-    FIRST_WORD_TOKENIZER,
+    STORED_TOKENIZERS,
     WORD_TOKENIZER,
     Tokenizer,
-    encode_lines,
     remove_empty_messages,
 )
+from tallynet.learning.keyboard.typed_text import count_tokens, encode_typed_lines
 from tallynet.learning.learner import Array, State
 from tallynet.learning.task import BaseTask, check_bridge_size
 from tallynet.learning.text import (
@@ -47,7 +48,6 @@ MAXIMUM_PUBLIC_TOKEN_COUNT = 2_000_000
 SPELLING_PERCENT = 6  # of the probes
 COUNT_DISCOUNT = 0.6  # a word that followed a context once is less likely than its count says
 MAXIMUM_TASK_BYTES = 2**28
-_BATCH_TOKEN_COUNT = 2**20
 
 
 class _StoredArray(msgspec.Struct, frozen=True):
@@ -78,29 +78,38 @@ class _Content(msgspec.Struct, frozen=True, kw_only=True):
     minimum_label_votes: int
     weights: dict[str, _StoredArray] = {}
     bridge: Bridge | None = None
+    spelling_alphabet: str | None = None  # None in format 2, which has the masked spelling
 
 
 class _TaskFile(msgspec.Struct):
-    format_version: Literal[2]
+    format_version: Literal[2, 3]
     content: bytes
     digest: str  # of `content`
+    # Maps a word to its most common typed form, where that differs. It affects no vote, so it is
+    # outside `content`: the same text in another letter case gives the same task digest.
+    forms: bytes = b""
+    forms_digest: str = ""
 
 
 class KeyboardTask(BaseTask):
     """Create one with `build_task` or `read_task`."""
 
-    def __init__(self, encoded_content: bytes, tokenizer: Tokenizer) -> None:
+    def __init__(
+        self, encoded_content: bytes, tokenizer: Tokenizer, forms: Mapping[str, str]
+    ) -> None:
         content = self._content = msgspec.msgpack.decode(encoded_content, type=_Content)
-        if tokenizer is WORD_TOKENIZER and content.tokenizer_name == FIRST_WORD_TOKENIZER.name:
-            tokenizer = FIRST_WORD_TOKENIZER
+        if tokenizer is WORD_TOKENIZER:
+            tokenizer = STORED_TOKENIZERS.get(content.tokenizer_name, tokenizer)
         if content.tokenizer_name != tokenizer.name:
             raise OperatorError(
                 f"the task was built with the tokenizer {content.tokenizer_name!r}; "
                 f"this learner has {tokenizer.name!r}"
             )
+        self._encoded_content = encoded_content
         self._digest = hashlib.sha256(encoded_content).hexdigest()
         self.tokenizer = tokenizer
         self.words = content.words
+        self.forms = forms
         self.class_count = len(content.words)
         self.minimum_label_votes = content.minimum_label_votes
         self.bridge = content.bridge
@@ -110,14 +119,20 @@ class KeyboardTask(BaseTask):
         self.schedule = Schedule(
             self.public_tokens, pool, self.class_count, content.context_probe_count
         )
-        self.spelling = Spelling(self.class_count, content.spelling_probe_count)
-        spelling_count = self.spelling.probe_count
+        spelling_count, alphabet = content.spelling_probe_count, content.spelling_alphabet
+        self.spelling = (
+            MaskedSpelling(self.class_count, spelling_count)
+            if alphabet is None
+            else Spelling(self.class_count, spelling_count, alphabet)
+        )
+        self.requires_minimum_label_votes = alphabet is not None and spelling_count > 0
         self.probe_count = content.context_probe_count + spelling_count
         check_bridge_size(self.bridge, self.probe_count)
-        # The spelling probes are spread evenly, so that no slice of a vote has a whole word.
+        # The spelling probes are spread evenly, so that the slices of a vote are equally dense.
         indices = np.arange(1, spelling_count + 1) * self.probe_count // max(spelling_count, 1) - 1
         self.is_spelling_probe = np.zeros(self.probe_count, np.bool_)
         self.is_spelling_probe[indices] = True
+        self.is_context_probe = ~self.is_spelling_probe
 
     def compute_digest(self) -> str:
         return self._digest
@@ -138,10 +153,12 @@ class KeyboardTask(BaseTask):
         """Return a task that also carries a pretrained network's weights, a bridge, or both."""
         arrays = {name: _StoredArray.from_array(array) for name, array in weights.items()}
         content = msgspec.structs.replace(self._content, weights=arrays, bridge=bridge)
-        return KeyboardTask(msgspec.msgpack.encode(content), self.tokenizer)
+        return KeyboardTask(msgspec.msgpack.encode(content), self.tokenizer, self.forms)
 
     def write_file(self, path: Path) -> None:
-        document = _TaskFile(2, msgspec.msgpack.encode(self._content), self._digest)
+        forms = msgspec.msgpack.encode(self.forms)
+        forms_digest = hashlib.sha256(forms).hexdigest()
+        document = _TaskFile(3, self._encoded_content, self._digest, forms, forms_digest)
         replace_file(path, msgspec.msgpack.encode(document), PUBLIC_FILE_MODE)
 
 
@@ -153,7 +170,12 @@ def decode_task(data: bytes, tokenizer: Tokenizer = WORD_TOKENIZER) -> KeyboardT
     document = msgspec.msgpack.decode(data, type=_TaskFile)
     if hashlib.sha256(document.content).hexdigest() != document.digest:
         raise ValueError("it is damaged: its content does not match its digest")
-    return KeyboardTask(document.content, tokenizer)
+    if document.format_version == 2:
+        return KeyboardTask(document.content, tokenizer, {})
+    if hashlib.sha256(document.forms).hexdigest() != document.forms_digest:
+        raise ValueError("it is damaged: its forms do not match their digest")
+    forms = msgspec.msgpack.decode(document.forms, type=dict[str, str])
+    return KeyboardTask(document.content, tokenizer, forms)
 
 
 def build_task(
@@ -169,7 +191,9 @@ def build_task(
 
     The classes are `MARKERS`, then `vocabulary`: by default the most frequent words.
     """
-    text = encode_lines(read_lines(paths), tokenizer)
+    typed = encode_typed_lines(read_lines(paths), tokenizer)
+    text, typed_forms = typed.convert_to_text(), typed.select_forms()
+    del typed
     if len(text.words) == len(MARKERS):
         raise OperatorError(f"no probe can be built from {', '.join(map(str, paths))}: no words")
     if vocabulary is None:
@@ -185,8 +209,11 @@ def build_task(
     tokens = token_classes[_sample_messages(remove_empty_messages(text.tokens))]
     del text
 
-    spelling = Spelling(len(words), probe_count * SPELLING_PERCENT // 100)
-    context_probe_count = probe_count - spelling.probe_count
+    forms = {word: typed_forms[word].form for word in words if word in typed_forms}
+    # With a minimum of 1, one phone's votes would make each prefix of its words public.
+    can_spell = minimum_label_votes > 1 and tokenizer.split_typed_line is not None
+    spelling_probe_count = probe_count * SPELLING_PERCENT // 100 if can_spell else 0
+    context_probe_count = probe_count - spelling_probe_count
     pool = create_pool(tokens, len(words), context_probe_count)
     positions, orders, sizes = map(_StoredArray.from_array, pool)
     content = _Content(
@@ -195,17 +222,17 @@ def build_task(
         public_tokens=_StoredArray.from_array(tokens),
         pool=(positions, orders, sizes),
         context_probe_count=min(context_probe_count, count_useful_probes(pool)),
-        spelling_probe_count=spelling.probe_count,
+        spelling_probe_count=spelling_probe_count,
         minimum_label_votes=minimum_label_votes,
+        spelling_alphabet=select_alphabet(vocabulary),
     )
-    return KeyboardTask(msgspec.msgpack.encode(content), tokenizer)
+    forms = {word: form for word, form in forms.items() if form != word}
+    return KeyboardTask(msgspec.msgpack.encode(content), tokenizer, forms)
 
 
 def _rank_words(words: Sequence[str], tokens: Array) -> list[str]:
     """Sort by descending count; ties go to the first in code point order."""
-    # In batches, because `bincount` converts its input to int64.
-    batches = np.array_split(tokens, -(-len(tokens) // _BATCH_TOKEN_COUNT))
-    counts = sum(np.bincount(batch, minlength=len(words)) for batch in batches)
+    counts = count_tokens(tokens, len(words))
     indices = np.array(sorted(range(len(MARKERS), len(words)), key=words.__getitem__))
     return [words[i] for i in indices[np.argsort(-np.take(counts, indices), kind="stable")]]
 

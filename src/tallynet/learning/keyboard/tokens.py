@@ -5,20 +5,25 @@ import re
 import unicodedata
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import regex
 
-from tallynet.learning.keyboard.emoji import EMOJI_PATTERN, qualify_emoji, remove_selectors
-from tallynet.learning.keyboard.hangul import decompose_hangul
+from tallynet.learning.keyboard.emoji import EMOJI_PATTERN, qualify_emoji
+from tallynet.learning.keyboard.prefixes import compile_prefix
+from tallynet.learning.keyboard.words import (
+    TypedWord,
+    convert_to_lower_case,
+    normalize_word,
+    split_typed_words,
+    split_word_keys,
+)
 from tallynet.learning.learner import Array
 from tallynet.learning.text import MARKERS, START_CLASS, UNKNOWN_CLASS
 
 ABSENT = -1  # in a context, the columns before the start of the message
-HELD_OUT_DIVISOR = 10
-MINIMUM_HELD_OUT_TEXT_COUNT = 1_000  # a part of fewer tokens cannot tell two models apart
-MAXIMUM_HELD_OUT_COUNT = 2_000
+_Word = TypeVar("_Word")
 
 _EMOJI_PART = r"\p{Extended_Pictographic}\p{Emoji_Modifier}\ufe0f\U000e0020-\U000e007f"
 # Soft hyphens, joiners and direction marks, except inside an emoji. U+200B separates words.
@@ -35,13 +40,8 @@ _ASCII_WORD_PATTERN = re.compile(r"[a-z0-9]+(?:'[a-z]+)*")  # the same rule, fas
 
 def normalize_text(text: str) -> str:
     """Return `text` in lower case and NFKC form, with one spelling of each word."""
-    return (
-        unicodedata.normalize("NFKC", _IGNORABLE_PATTERN.sub("", text))
-        .lower()
-        .replace("i\N{COMBINING DOT ABOVE}", "i")  # the lower case of the Turkish İ
-        .replace("\N{RIGHT SINGLE QUOTATION MARK}", "'")
-        .replace("\N{MODIFIER LETTER APOSTROPHE}", "'")
-    )
+    text = convert_to_lower_case(unicodedata.normalize("NFKC", _IGNORABLE_PATTERN.sub("", text)))
+    return text.replace("\u2019", "'").replace("\N{MODIFIER LETTER APOSTROPHE}", "'")
 
 
 def split_words(line: str) -> list[str]:
@@ -52,7 +52,7 @@ def split_words(line: str) -> list[str]:
 
 
 def split_words_and_emoji(line: str) -> list[str]:
-    """Return the normalized words and emoji of `line`, without punctuation."""
+    """The rule of the tasks whose tokenizer is named "words and emoji", so it must not change."""
     if line.isascii():
         return split_words(line)
     words = []
@@ -61,33 +61,33 @@ def split_words_and_emoji(line: str) -> list[str]:
     return words
 
 
-def compute_prefix_key(text: str) -> str:
-    """Return a string that starts with the key of each state of `text` while it is typed."""
-    if text.isascii():
-        return text.lower()
-    if EMOJI_PATTERN.match(text):
-        return remove_selectors(text)
-    final_sigma, sigma = "\N{GREEK SMALL LETTER FINAL SIGMA}", "\N{GREEK SMALL LETTER SIGMA}"
-    return decompose_hangul(normalize_text(text).replace(final_sigma, sigma))
-
-
 class Tokenizer(NamedTuple):
     """A task stores `name`, and refuses a tokenizer with another one."""
 
     name: str
     split_line: Callable[[str], list[str]]
-    compute_prefix_key: Callable[[str], str] = str
+    # Returns a function that tells whether a word completes the prefix.
+    compile_prefix: Callable[[str], Callable[[str], bool]] = lambda prefix: (
+        lambda word: word.startswith(prefix)
+    )
+    # Without it, words are suggested as `split_line` returns them, and are never spelled.
+    split_typed_line: Callable[[str], list[TypedWord]] | None = None
+    normalize_word: Callable[[str], str] = str
 
-    def match_prefix(self, words: Iterable[str], prefix: str) -> Array:
+    def match_prefix(self, words: Sequence[str], prefix: str) -> Array:
         """Return whether each of `words` completes `prefix`."""
-        key = self.compute_prefix_key(prefix)
-        return np.array(
-            [not key or self.compute_prefix_key(word).startswith(key) for word in words]
-        )
+        if not prefix:
+            return np.ones(len(words), np.bool_)
+        return np.fromiter(map(self.compile_prefix(prefix), words), np.bool_)
 
 
-WORD_TOKENIZER = Tokenizer("words and emoji", split_words_and_emoji, compute_prefix_key)
-FIRST_WORD_TOKENIZER = Tokenizer("words", split_words, compute_prefix_key)  # of stored tasks
+WORD_TOKENIZER = Tokenizer(
+    "unicode words", split_word_keys, compile_prefix, split_typed_words, normalize_word
+)
+STORED_TOKENIZERS = {  # of tasks of format 2
+    "words": Tokenizer("words", split_words, compile_prefix),
+    "words and emoji": Tokenizer("words and emoji", split_words_and_emoji, compile_prefix),
+}
 
 
 class Text(NamedTuple):
@@ -99,13 +99,20 @@ def encode_lines(
     lines: Iterable[str], tokenizer: Tokenizer, words: Sequence[str] = MARKERS
 ) -> Text:
     """Return one message per line. A word that is not in `words` gets the next free token."""
+    return Text(*index_words(map(tokenizer.split_line, lines), words))
+
+
+def index_words(
+    messages: Iterable[Iterable[_Word]], words: Sequence[_Word]
+) -> tuple[list[_Word], Array]:
+    """Return `words` with the new ones appended, and the index of each word of `messages`."""
     indices = defaultdict(None, zip(words, range(len(words)), strict=True))
     indices.default_factory = indices.__len__
     tokens = array.array("i")
-    for line in lines:
+    for message in messages:
         tokens.append(START_CLASS)
-        tokens.extend(map(indices.__getitem__, tokenizer.split_line(line)))
-    return Text(list(indices), np.frombuffer(tokens, np.intc))
+        tokens.extend(map(indices.__getitem__, message))
+    return list(indices), np.frombuffer(tokens, np.intc)
 
 
 def remove_empty_messages(tokens: Array) -> Array:
@@ -137,20 +144,6 @@ def select_padded_contexts(tokens: Array, positions: Array, length: int) -> Arra
     """Return contexts for a network, which has no input for `ABSENT`."""
     contexts = select_contexts(tokens, positions, length)
     return np.where(contexts == ABSENT, START_CLASS, contexts)
-
-
-def split_held_out(tokens: Array, voted_count: int = 0) -> tuple[Array, Array]:
-    """Return the messages to learn from, and the newest ones, on which models are compared.
-
-    A growing text never holds out a token that was learned, so a short one leaves its end unused.
-    The first `voted_count` tokens are never held out.
-    """
-    size = min(len(tokens) // HELD_OUT_DIVISOR, MAXIMUM_HELD_OUT_COUNT)
-    first_size = MINIMUM_HELD_OUT_TEXT_COUNT // HELD_OUT_DIVISOR
-    position = max(len(tokens) - size, MINIMUM_HELD_OUT_TEXT_COUNT - first_size, voted_count)
-    if len(tokens) - position < first_size:
-        return tokens[:position], tokens[:0]
-    return split_tokens(tokens, position)
 
 
 def split_tokens(tokens: Array, position: int) -> tuple[Array, Array]:

@@ -1,39 +1,35 @@
 """A phone's vote. It comes from private counts only, or it would repeat what the fleet knows."""
 
-from collections.abc import Container
+from collections.abc import Container, Sequence
 
 import numpy as np
 
 from tallynet.learning.keyboard.ngrams import NgramTable, count_context_words
 from tallynet.learning.keyboard.probes import Probes
 from tallynet.learning.keyboard.schedule import MAXIMUM_ORDER
+from tallynet.learning.keyboard.spelling import PrefixTrie, Spelling, list_spellings
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import Text, mask_private_words
+from tallynet.learning.keyboard.words import TypedWord
 from tallynet.learning.learner import Array
 from tallynet.tally.vector import ABSTAIN
 
-# A spelling shows its word to the peers that carry the vote, so it must be a habit, not a secret.
-MINIMUM_SPELLING_COUNT = 2
-
 
 class Voter:
-    def __init__(self, task: KeyboardTask, text: Text) -> None:
+    def __init__(self, task: KeyboardTask, text: Text, own_words: Sequence[TypedWord]) -> None:
+        """`own_words` are those that it may spell, the most frequent first."""
         self._task = task
         tokens = mask_private_words(text.tokens, task.class_count)
         self._tables = [NgramTable.from_tokens(n, tokens) for n in range(1, MAXIMUM_ORDER + 1)]
-        counts = np.bincount(text.tokens, minlength=len(text.words))[task.class_count :]
-        ranking = np.argsort(-counts, kind="stable")[: np.sum(counts >= MINIMUM_SPELLING_COUNT)]
-        words = (text.words[task.class_count + index] for index in ranking)
-        self._own_words = [word for word in words if not any(map(str.isdigit, word))]
+        self._spellings = [spelling for word in own_words for spelling in list_spellings(word)]
 
-    def create_vote(
-        self, round_number: int, probes: Probes, elected_words: Container[str]
-    ) -> Array:
+    def create_vote(self, probes: Probes, trie: PrefixTrie, elected_words: Container[str]) -> Array:
         task = self._task
-        words = (word for word in self._own_words if word not in elected_words)
-        vote = np.empty(task.probe_count, np.int32)
-        vote[task.is_spelling_probe] = task.spelling.create_vote(round_number, words)
-        vote[~task.is_spelling_probe] = self._select_words(probes)
+        vote = np.full(task.probe_count, ABSTAIN, np.int32)
+        if isinstance(task.spelling, Spelling):
+            words = (word for word in self._spellings if word not in elected_words)
+            vote[task.is_spelling_probe] = task.spelling.create_vote(trie, words)
+        vote[task.is_context_probe] = self._select_words(probes)
         return vote
 
     def _select_words(self, probes: Probes) -> Array:
