@@ -58,14 +58,11 @@
 #define FRESH 'F'   /* this process has given every answer of this peer in the instance */
 #define SUSPECT 'S' /* an earlier process may have answered, and the disk may be an old copy */
 #define WIPED 'W'   /* an earlier process may have answered, and the disk was found empty */
-#define COPIED 'C'  /* a suspect whose peer directory is a copy: it was moved, or restored */
 
-/* The acceptors that answered one request, by reported status. `copied` is a subset of `suspect`,
- * and the other sets are disjoint. */
+/* The acceptors that answered one request, by reported status. The sets are disjoint. */
 typedef Answers {
     byte fresh;
     byte suspect;
-    byte copied;
     byte wiped
 }
 
@@ -74,7 +71,6 @@ typedef Answers {
 inline clear_answers(sets) {
     sets.fresh = 0;
     sets.suspect = 0;
-    sets.copied = 0;
     sets.wiped = 0
 }
 
@@ -82,10 +78,7 @@ inline clear_answers(sets) {
  * implementation keeps the worst, so each of its quorums is also a quorum here. */
 inline record_answer(sets, responder, reported_status) {
     sets.fresh = sets.fresh | (reported_status == FRESH) << responder;
-    sets.copied = (sets.copied | (reported_status == COPIED) << responder & ~sets.suspect) &
-        ~(sets.fresh | (reported_status == SUSPECT) << responder);
-    sets.suspect = (sets.suspect | sets.copied | (reported_status == SUSPECT) << responder) &
-        ~sets.fresh;
+    sets.suspect = (sets.suspect | (reported_status == SUSPECT) << responder) & ~sets.fresh;
     sets.wiped = (sets.wiped | (reported_status == WIPED) << responder) &
         ~(sets.fresh | sets.suspect)
 }
@@ -96,29 +89,16 @@ inline record_answer(sets, responder, reported_status) {
 #define MAJORITY(members) (COUNT(members) / 2 + 1)
 #endif
 
-/* A copy counts as a suspect if all members have answered and none is wiped, and otherwise as wiped.
- * The first case is a unanimous quorum anyway, so only that rule needs to tell them apart. */
-#ifdef BUG_COPY_IS_SUSPECT
-#define COPIES(answers) 0
-#else
-#define COPIES(answers) answers.copied
-#endif
-#ifdef BUG_COPY_BESIDE_WIPED_COUNTS
-#define LOST(answers) answers.wiped
-#else
-#define LOST(answers) (answers.wiped != 0 -> answers.wiped | COPIES(answers) : 0)
-#endif
-
 #ifdef BUG_NO_SUSPECT_MARGIN
 #define SUSPECT_MARGIN(answers) 0
 #else
-#define SUSPECT_MARGIN(answers) MIN(COUNT(answers.suspect & ~COPIES(answers)), M)
+#define SUSPECT_MARGIN(answers) MIN(COUNT(answers.suspect), M)
 #endif
 
 #ifdef BUG_WIPED_COUNTS
 #define COUNTED(answers) ANSWERED(answers)
 #else
-#define COUNTED(answers) (answers.fresh | answers.suspect & ~COPIES(answers))
+#define COUNTED(answers) (answers.fresh | answers.suspect)
 #endif
 
 #define IS_MAJORITY_QUORUM(answers, members) \
@@ -132,7 +112,7 @@ inline record_answer(sets, responder, reported_status) {
 #define IS_UNANIMOUS_QUORUM(answers, members) (ANSWERED(answers) == (members))
 #else
 #define IS_UNANIMOUS_QUORUM(answers, members) \
-    (ANSWERED(answers) == (members) && COUNT(LOST(answers)) <= WIPE_TOLERANCE(members))
+    (ANSWERED(answers) == (members) && COUNT(answers.wiped) <= WIPE_TOLERANCE(members))
 #endif
 
 #define IS_QUORUM(answers, members) \

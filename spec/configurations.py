@@ -58,8 +58,6 @@ _faulty_decision = configure_model(
 )
 _wiped_decision = configure_model("decision", N=3, WIPE_PEERS={0, 1}, RESTART_PEERS={0, 1})
 _restored_decision = configure_model("decision", INITIAL, N=3, RESTORE_PEERS={0, 1, 2})
-_copied_decision = configure_model("decision", INITIAL, N=5, COPY_PEERS={0, 1})
-_copied_and_wiped = configure_model("decision", INITIAL, N=3, COPY_PEERS={0}, WIPE_PEERS={1})
 _duplicate_key = configure_model("decision", "WITH_DUPLICATE_KEY", N=3, RESTART_PEERS={0, 1, 2})
 _recovery = configure_model("decision", N=5, LOST_PEERS={3, 4}, RESTART_PEERS={0})
 _cell = configure_model("cell_log", N=3, BALLOTS=2)
@@ -105,8 +103,6 @@ REMOVED_RULES = [
     *remove_rule(_faulty_decision, "BUG_INCARNATION_WITHOUT_PROOF", TWO_DECISIONS),
     *remove_rule(_duplicate_key, "BUG_UNNAMED_INCARNATION_IS_FRESH", TWO_DECISIONS),
     *remove_rule(_restored_decision, "BUG_RESTORE_IS_RESTART", TWO_DECISIONS),
-    *remove_rule(_copied_decision, "BUG_COPY_IS_SUSPECT", TWO_DECISIONS),
-    *remove_rule(_copied_and_wiped, "BUG_COPY_BESIDE_WIPED_COUNTS", TWO_DECISIONS),
     *remove_rule(_recovery, "BUG_RECOVERY_BY_MAJORITY", TWO_DECISIONS),
     *remove_rule(_wiped_cell, "BUG_NO_WIPED_LIMIT", LOST_VOTE),
     *remove_rule(_cell, "BUG_LAST_ADMIT_WINS", TWO_VOTES),
@@ -152,7 +148,6 @@ EXCEEDED_BOUNDS = [
         configure_model("cell_log", INITIAL, ONE_KIND, N=3, LOG_LIMIT=1, ROLLBACK_PEERS={0, 1}),
         LOST_VOTE,
     ),
-    *exceed_bound(configure_model("decision", INITIAL, N=3, COPY_PEERS={0, 1}), TWO_DECISIONS),
     *exceed_bound(configure_model("decision", N=3, LOST_PEERS={1, 2}), TWO_DECISIONS),
     *exceed_bound(configure_model("decision", N=2, WIPE_PEERS={0, 1}), TWO_DECISIONS),
     *exceed_bound(configure_model("membership", N=3, ROLLBACK_PEERS={0}, **_GROWTH), TWO_DECISIONS),
@@ -209,7 +204,6 @@ LARGE_SEARCHES = [
     configure_model(
         "cell_log", ONE_KIND, N=3, LOG_LIMIT=1, ROLLBACK_PEERS={0}, WIPE_PEERS={0, 1, 2}
     ),
-    configure_model("decision", N=5, COPY_PEERS={0, 1}),
     configure_model("decision", N=3, RESTORE_PEERS={0, 1, 2}, RESTART_PEERS={0, 1, 2}),
     configure_model("decision", "WITH_DUPLICATE_KEY", N=3, BALLOTS=3),
     configure_model("decision", "WITH_DUPLICATE_KEY", N=5, RESTART_PEERS={0, 1}),

@@ -5,12 +5,9 @@
 
 #include "common.pml"
 
-/* Rollbacks that the peer detects: by its witness, or only as a copy of its peer directory. */
+/* Rollbacks that the peer detects: by a witness, or as a copy of its files. */
 #ifndef RESTORE_PEERS
 #define RESTORE_PEERS 0
-#endif
-#ifndef COPY_PEERS
-#define COPY_PEERS 0
 #endif
 
 /* WITH_DUPLICATE_KEY: a second process, with a disk of its own, answers as peer 0. The previous
@@ -60,8 +57,7 @@ typedef Acceptor {
     byte promised_ballot;
     byte accepted_ballot;
     byte decision;
-    bool has_wiped_marker;
-    bool has_copied_marker
+    bool has_wiped_marker
 }
 
 Proposer proposers[BALLOTS];
@@ -128,15 +124,14 @@ inline deliver_request(proposer) {
 
 inline restart_process() {
     printf("peer %d starts a new process\n", peer);
-    A.status = (A.has_wiped_marker -> WIPED : (A.has_copied_marker -> COPIED : SUSPECT))
+    A.status = (A.has_wiped_marker -> WIPED : SUSPECT)
 }
 
 inline erase_disk() {
     A.promised_ballot = NONE;
     A.accepted_ballot = NONE;
     A.decision = NONE;
-    A.has_wiped_marker = false;
-    A.has_copied_marker = false
+    A.has_wiped_marker = false
 }
 
 /* Install any disk that the requests so far could have produced, which includes every copy. */
@@ -178,12 +173,6 @@ proctype run_acceptor(byte peer) {
 #ifndef BUG_RESTORE_IS_RESTART
         A.has_wiped_marker = true;
 #endif
-        restart_process()
-    }
-    :: atomic {
-        CONTAINS(COPY_PEERS, peer);
-        restore_copy();
-        A.has_copied_marker = true;
         restart_process()
     }
     :: d_step {

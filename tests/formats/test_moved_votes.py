@@ -15,6 +15,7 @@ from tests.formats.networks import (
     compute_vote,
     run_network,
 )
+from tests.formats.stamps import restamp_peers
 
 DIRECTORY = Path(__file__).with_name("version_6")
 
@@ -23,6 +24,7 @@ DIRECTORY = Path(__file__).with_name("version_6")
 def answers(tmp_path):
     with tarfile.open(DIRECTORY / MOVED_ARCHIVE_NAME) as archive:
         archive.extractall(tmp_path, filter="data")
+    restamp_peers(tmp_path)
     return json.loads((DIRECTORY / MOVED_ANSWERS_NAME).read_text())
 
 

@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 from tallynet.learning import TrainingLoop
-from tests.cluster.support import run_command
+from tests.cluster.support import read_state, run_command, wait_until
 from tests.formats import learners
 from tests.formats.networks import (
     ANSWERS_NAME,
@@ -19,6 +20,7 @@ from tests.formats.networks import (
     compute_vote,
     run_network,
 )
+from tests.formats.stamps import restamp_peers
 
 VERSION_DIRECTORIES = sorted(Path(__file__).parent.glob("version_*"))
 
@@ -28,6 +30,7 @@ def answers(request, tmp_path):
     """What the release answered. Its files are in `tmp_path`."""
     with tarfile.open(request.param / ARCHIVE_NAME) as archive:
         archive.extractall(tmp_path, filter="data")
+    restamp_peers(tmp_path)
     return json.loads((request.param / ANSWERS_NAME).read_text())
 
 
@@ -56,6 +59,25 @@ def test_network_serves_its_rounds_and_finishes_the_open_one(answers, tmp_path):
             np.save(votes_directory / f"{index}.npy", compute_vote(open_round, index))
         run_command("audit", network.directory, f"--round={open_round}", "--votes", votes_directory)
         check_repeated_votes(network, answers, first_round=open_round - 2)
+
+
+@pytest.mark.parametrize("directory", VERSION_DIRECTORIES, ids=lambda path: path.name)
+def test_backup_counts_as_wiped_and_a_recovery_keeps_its_rounds(directory, tmp_path):
+    """disk-52: without `restamp_peers`, the unpacked files are a restore on another host."""
+    with tarfile.open(directory / ARCHIVE_NAME) as archive:
+        archive.extractall(tmp_path, filter="data")
+    answers = json.loads((directory / ANSWERS_NAME).read_text())["text"]
+    with run_network(tmp_path / "text", []) as network:
+        run_command("cluster", "start", network.directory, "--no-wait")
+        for client in map(network.create_client, answers["peers"]):
+            wait_until(partial(read_state, client))
+            assert "restored from a backup" in client.get_status().progress.reason
+        option = f"--after-round={network.create_client(0).get_status().last_final_round}"
+        run_command("cluster", "recover", network.directory, network.get_peer_directory(0), option)
+        network.start_peers(answers["peers"])
+        labels = {path: item for path, item in answers["responses"].items() if "/labels" in path}
+        assert labels
+        check_responses(network, answers | {"responses": labels})
 
 
 def test_accepted_proposal_is_decided_and_learners_resume(answers, tmp_path):

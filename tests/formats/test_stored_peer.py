@@ -12,6 +12,7 @@ import pytest
 import scipy.sparse
 
 from tallynet.runtime.directory import PeerConfig
+from tests.formats.stamps import restamp_peers
 from tests.runtime.processes import WAIT, PeerProcess
 
 STORED_DIRECTORY = Path(__file__).with_name("version_1")
@@ -32,6 +33,7 @@ def compute_vote(round_number):
 def peer(tmp_path, free_ports):
     """A running copy of the stored peer, on free ports."""
     path = shutil.copytree(STORED_DIRECTORY / "peer", tmp_path / "peer")
+    restamp_peers(path)
     document = json.loads((path / "peer.json").read_text())
     document |= {"api_port": free_ports[0], "listen_port": free_ports[1]}
     (path / "peer.json").write_text(json.dumps(document))

@@ -14,6 +14,7 @@ from tests.formats.networks import (
     check_responses,
     run_network,
 )
+from tests.formats.stamps import restamp_peers
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob(f"version_*/{REMOVAL_ARCHIVE_NAME}"))
 
@@ -22,6 +23,7 @@ ARCHIVE_PATHS = sorted(Path(__file__).parent.glob(f"version_*/{REMOVAL_ARCHIVE_N
 def test_removal_in_progress_is_completed_after_an_upgrade(archive_path, tmp_path):
     with tarfile.open(archive_path) as archive:
         archive.extractall(tmp_path, filter="data")
+    restamp_peers(tmp_path)
     answers = json.loads(archive_path.with_name(REMOVAL_ANSWERS_NAME).read_text())
     indices, leaving_peer = answers["peers"], answers["leaving_peer"]
     open_round = answers["last_final_round"] + 1

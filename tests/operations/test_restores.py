@@ -1,6 +1,6 @@
 """Backups, moves and dead peers, with real processes and the procedures of docs/operations.md."""
 
-import itertools
+import os
 import shutil
 import time
 
@@ -13,9 +13,10 @@ from tallynet.cluster.manifest import load_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.recovery import recover_network
 from tallynet.protocol.interface import Key, Table
+from tallynet.runtime.commit_counter import RECORD_BYTES
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import read_genesis
-from tallynet.runtime.witness import BOOT_DIRECTORY, HOST_DIRECTORY, get_record_path
+from tallynet.runtime.host_record import get_record_path
 from tests.cli.test_membership import create_request
 from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
@@ -27,7 +28,6 @@ from tests.cluster.support import (
 )
 from tests.runtime.test_storage_faults import damage_row
 
-REBOOT, NEW_HOST = [BOOT_DIRECTORY], [BOOT_DIRECTORY, HOST_DIRECTORY]  # the records that are lost
 STALL_SECONDS = 4  # a network of these sizes is ready in about 2 s
 
 
@@ -48,11 +48,18 @@ class Network:
     def stop_peers(self, indices):
         run_command("cluster", "stop", self.directory, *format_options(indices))
 
-    def delete_records(self, directories):
+    def list_record_paths(self):
         digest = read_genesis(self.directory).compute_digest()
-        for directory, index in itertools.product(directories, self.clients):
-            path = get_record_path(directory, self.get_path(index), Owner(digest, index))
+        return [get_record_path(self.get_path(i), Owner(digest, i)) for i in self.clients]
+
+    def delete_records(self):
+        """As on a new host, or in a new container."""
+        for path in self.list_record_paths():
             path.unlink(missing_ok=True)
+
+    def simulate_reboot(self):
+        for path in self.list_record_paths():
+            os.truncate(path, RECORD_BYTES)  # the counts stay, and are of no known boot
 
     def run_round(self, indices, round_number, label):
         submit_times = []
@@ -115,17 +122,10 @@ def back_up_peers(network, indices, backup_path):
     network.start_peers(indices)
 
 
-@pytest.mark.parametrize(
-    ("name", "is_in_place", "lost_records"),
-    [
-        ("state", False, NEW_HOST),
-        ("state", True, NEW_HOST),
-        (".", False, REBOOT),
-        (".", True, [HOST_DIRECTORY]),
-    ],
-)
+@pytest.mark.parametrize("name", ["state", "."])
+@pytest.mark.parametrize("is_in_place", [False, True])
 def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_it(
-    create_network, tmp_path, name, is_in_place, lost_records
+    create_network, tmp_path, name, is_in_place
 ):
     network, peers = create_network(3), range(3)
     back_up_peers(network, peers, tmp_path)
@@ -133,7 +133,7 @@ def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_
     network.stop_peers(peers)
     for index in peers:
         restore_path(tmp_path / str(index) / name, network.get_path(index) / name, is_in_place)
-    network.delete_records(lost_records)
+    network.delete_records()
     network.start_peers(peers, is_ready=False)
     network.check_stall(peers)
     status = network.clients[0].get_status()
@@ -159,7 +159,7 @@ def test_restored_directories_wait_for_the_peer_that_remembers(
     network.stop_peers(range(3))
     for index in (0, 1):
         restore_path(tmp_path / str(index), network.get_path(index), is_in_place)
-    network.delete_records(NEW_HOST)
+    network.delete_records()
     network.start_peers([0, 1, 3, 4], is_ready=False)
     network.check_stall([0, 1, 3, 4])
     assert "moved or restored" in network.clients[0].get_status().progress.reason
@@ -179,19 +179,31 @@ def test_later_backup_is_detected_after_an_earlier_one_was_recovered(create_netw
     for name in ("early", "late"):
         network.stop_peers([0])
         restore_path(tmp_path / name / "0/state", network.get_path(0) / "state", is_in_place=False)
-        network.delete_records(NEW_HOST)
+        network.delete_records()
         network.start_peers([0], is_ready=False)
         assert "restored from a backup" in network.clients[0].get_status().progress.reason
         network.recover(0, f"--after-round={network.clients[0].get_status().last_final_round}")
 
 
-def test_exported_network_continues_and_then_tolerates_a_failure(create_network, tmp_path):
-    network = create_network(5)
+@pytest.mark.parametrize("has_run", [False, True])
+def test_exported_network_continues_and_then_tolerates_a_failure(
+    create_network, create_stopped_cluster, tmp_path, has_run
+):
+    network = create_network(5) if has_run else Network(create_stopped_cluster(5))
     network.stop_peers(range(5))
-    run_command("cluster", "export", network.directory, tmp_path / "share")
+    output = run_command("cluster", "export", network.directory, tmp_path / "share")
+    assert ("count as lost disks" in output) == has_run
     moved = Network(load_cluster(tmp_path / "share"))
     try:
-        moved.start_peers(range(5))
+        moved.start_peers(range(5), is_ready=not has_run)
+        if has_run:
+            moved.check_stall(range(5))
+            run_command(
+                "cluster", "recover", network.directory, moved.get_path(0), "--after-round=1"
+            )
+            wait_until(lambda: {*map(read_state, moved.clients.values())} == {"ready"})
+        else:
+            moved.run_round(range(5), 1, 1)
         moved.stop_peers([4])
         moved.run_round(range(4), 2, 2)
     finally:
@@ -220,6 +232,16 @@ def test_plain_restart_does_not_stop_a_network_that_has_lost_peers(
     network.run_round(running, 2, 2)
 
 
+def test_chown_in_new_containers_does_not_stop_a_network_that_has_lost_a_peer(create_network):
+    network = create_network(5)
+    network.stop_peers(range(5))
+    network.delete_records()
+    for path in network.directory.rglob("*"):
+        os.chown(path, os.geteuid(), os.getegid())
+    network.start_peers(range(4))
+    network.run_round(range(4), 2, 2)
+
+
 def test_first_start_needs_only_a_quorum(create_stopped_cluster):
     network = Network(create_stopped_cluster(4, straggler_timeout_seconds=1.0))
     network.start_peers(range(3))
@@ -232,7 +254,7 @@ def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_ne
     network.stop_peers([3])
     assert "has a quorum" in network.recover(0, "--after-round=1", "--lost=3", exit_code=1)
     network.stop_peers([0])
-    network.delete_records(REBOOT)
+    network.simulate_reboot()
     network.start_peers([0], is_ready=False)
     with pytest.raises(ClientError):
         network.clients[1].submit_vote(2, np.full(PROBE_COUNT, 2), timeout=0)

@@ -65,7 +65,7 @@ def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
     node = simulation.nodes[0]
     node.stop_process()
     original, copy = node.storage, node.storage.copy_contents()
-    copy.origin = DiskOrigin.COPIED
+    copy.origin = DiskOrigin.RESTORED
     node.replace_storage(copy)
     start_peers(simulation, [0])
     run_round(simulation, range(3))
@@ -82,7 +82,6 @@ def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
     "origin",
     [
         DiskOrigin.RESTORED,
-        DiskOrigin.COPIED,
         pytest.param(
             DiskOrigin.UNVERIFIED,
             marks=pytest.mark.xfail(
@@ -103,17 +102,12 @@ def test_two_of_five_are_rolled_back_while_the_peer_that_remembers_is_down(origi
     check_round_stays_final(simulation, [0, 1, 3, 4])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="disk-1: restoring every server's whole directory on another host looks like a move",
-)
 def test_all_directories_are_restored_on_other_hosts():
     simulation = start_with_boot_records(3)
     backups = {peer: node.storage.copy_contents() for peer, node in simulation.nodes.items()}
     finish_round_without(simulation, [])
     for peer, backup in backups.items():
-        backup.origin = DiskOrigin.COPIED
+        backup.origin = DiskOrigin.RESTORED
         simulation.nodes[peer].replace_storage(backup)
     check_round_stays_final(simulation, range(3))
 

@@ -25,11 +25,13 @@ def join_server(simulation):
 
 
 def move_directories(simulation):
-    simulation.scheduler.advance_time(3)  # a clean stop fsyncs the last decision
-    simulation.stop_peers(simulation.nodes)
-    for node in simulation.nodes.values():
-        node.storage.origin = DiskOrigin.COPIED
-    start_peers(simulation, list(simulation.nodes))
+    """Move them in turn, as docs/operations.md says."""
+    for index, node in simulation.nodes.items():
+        simulation.scheduler.advance_time(3)  # a clean stop fsyncs the last decision
+        simulation.stop_peers([index])
+        node.storage.origin = DiskOrigin.RESTORED
+        start_peers(simulation, [index])
+        wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("peer_count", [3, 7, 10, 30])

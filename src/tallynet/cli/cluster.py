@@ -33,6 +33,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_share
 from tallynet.runtime.api.bodies import PeerStatus
+from tallynet.runtime.directory import has_peer_run
 from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()
@@ -272,6 +273,12 @@ def export_peers(selection: Cluster, output_directory: Path) -> None:
     """Copy peers of DIRECTORY to a new cluster directory that has no operator key."""
     export_cluster(selection, output_directory)
     click.echo(f"Copied {format_count(len(selection.peers), 'peer')} to {output_directory}.")
+    if run_count := sum(has_peer_run(selection.get_peer_directory(p)) for p in selection.peers):
+        click.echo(
+            f"Warning: {run_count:,} of them had run, so their copies count as lost disks. Move "
+            "servers one at a time, or run `tallynet cluster recover` once all have started.",
+            err=True,
+        )
 
 
 def _read_entries(roster_path: Path, encoding: str) -> list[roster.RosterEntry]:

@@ -22,8 +22,8 @@ from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import GENESIS_NAME, PeerConfig, write_peer_files
 from tallynet.runtime.files import PUBLIC_FILE_MODE, stage_directory, write_new_file
+from tallynet.runtime.host_record import create_host_record
 from tallynet.runtime.keys import generate_operator_key, generate_peer_key
-from tallynet.runtime.witness import create_boot_record
 
 
 def build_member(index: int, public_key: bytes, entry: RosterEntry) -> Member:
@@ -72,5 +72,6 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
         write_new_file(staging_path / GENESIS_NAME, genesis.encoded, PUBLIC_FILE_MODE)
     acceptors = [member.index for member in members if not member.is_intermittent]
     for index in acceptors if len(acceptors) <= MAX_NAMED_ACCEPTOR_COUNT else ():
-        create_boot_record(directory / peers[index].directory, Owner(genesis_digest, index))
+        owner = Owner(genesis_digest, index)
+        create_host_record(directory / peers[index].directory, owner, keys[index].private_key)
     return load_cluster(directory)

@@ -4,9 +4,6 @@ Paxos needs every quorum to contain a member that remembers what an earlier quor
 that has restarted may have an old disk and cannot tell, so a quorum grows by one for each such
 member, up to the number of rollbacks that the instance tolerates. What remains after removing the
 rolled-back members is then still a majority.
-
-A member whose peer directory is a copy was moved or restored, and any number of them may have been.
-Copies count only if no server is silent or wiped, since that one may have known what they forgot.
 """
 
 import enum
@@ -31,19 +28,14 @@ class Responders(Struct, frozen=True, array_like=True):
     members: PeerSet = NO_PEERS
     restarted: PeerSet = NO_PEERS
     wiped: PeerSet = NO_PEERS
-    copied: PeerSet = NO_PEERS  # they are also `restarted`
 
     @classmethod
-    def from_member(
-        cls, index: int, status: AcceptorStatus, is_copied: bool = False
-    ) -> "Responders":
-        """`is_copied`: it has restarted from a copy of its peer directory."""
+    def from_member(cls, index: int, status: AcceptorStatus) -> "Responders":
         member = PeerSet.from_indices([index])
         return cls(
             member,
             member if status is AcceptorStatus.RESTARTED else NO_PEERS,
             member if status is AcceptorStatus.WIPED else NO_PEERS,
-            member if is_copied else NO_PEERS,
         )
 
     def __or__(self, other: "Responders") -> "Responders":
@@ -52,13 +44,10 @@ class Responders(Struct, frozen=True, array_like=True):
             self.members | other.members,
             self.restarted | other.restarted,
             self.wiped | other.wiped,
-            self.copied | other.copied,
         )
 
     def __sub__(self, peers: PeerSet) -> "Responders":
-        return Responders(
-            self.members - peers, self.restarted - peers, self.wiped - peers, self.copied - peers
-        )
+        return Responders(self.members - peers, self.restarted - peers, self.wiped - peers)
 
 
 @dataclass(frozen=True)
@@ -70,10 +59,6 @@ class QuorumRule:
     # half of the members, so that one member of every earlier quorum still has its disk.
     wipe_tolerance: int = 0
     servers: PeerSet = NO_PEERS  # the members that accept connections; all if it is empty
-
-    def confirms_copies(self, responders: Responders) -> bool:
-        """Return whether the copied members of `responders` count as restarted, not as wiped."""
-        return (self.servers or self.members) <= responders.members - responders.wiped
 
     def count_spare(self, responders: Responders) -> int:
         """Return how many of `responders` could be wiped or lost while the rest are a majority."""
@@ -92,8 +77,6 @@ class QuorumRule:
             return False
         majority = len(self.members) // 2 + 1
         with_disk = replied - responders.wiped
-        if responders.copied and not self.confirms_copies(responders):
-            with_disk -= responders.copied
         restarted_count = len(with_disk & responders.restarted)
         if len(with_disk) - restarted_count >= majority:
             return True

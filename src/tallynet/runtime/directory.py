@@ -12,6 +12,7 @@ from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.genesis import Genesis, Member
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.runtime.commit_counter import get_counter_path
 from tallynet.runtime.database import DATABASE_NAME, Owner, build_database_image
 from tallynet.runtime.documents import encode_document, parse_file, read_document
 from tallynet.runtime.files import (
@@ -96,6 +97,11 @@ def write_peer_files(
     create_file(path / WITNESS_NAME, b"")
     create_file(path / KEY_NAME, private_key)
     create_file(path / CONFIG_NAME, encode_document(config))
+
+
+def has_peer_run(path: Path) -> bool:
+    """The first start of a peer creates its commit counter."""
+    return get_counter_path(path / STATE_NAME / DATABASE_NAME).exists()
 
 
 def read_genesis(directory: Path) -> Genesis:

@@ -82,10 +82,8 @@ def _open_witnessed_storage(directory: PeerDirectory, owner: Owner, commit_count
         resources.callback(storage.close)
         storage.attach_witness(directory.config.member, directory.private_key)
         resources.pop_all()
-    if storage.origin is DiskOrigin.COPIED:
-        log_info("directory_copied")
-    elif storage.origin is DiskOrigin.RESTORED and storage.read_row(WIPED_HEIGHT_KEY) is not None:
-        log_warning("database_restored", reason="it lacks commits that this peer has made")
+    if storage.origin is DiskOrigin.RESTORED and storage.read_row(WIPED_HEIGHT_KEY) is not None:
+        log_warning("database_restored", reason="it is a copy, or lacks commits of this peer")
     return storage
 
 

@@ -30,7 +30,7 @@ from tallynet.runtime.database import (
     verify_row,
 )
 from tallynet.runtime.key_index import KeyIndex
-from tallynet.runtime.witness import Witness
+from tallynet.runtime.witness import DatabaseSummary, Witness
 from tallynet.runtime.writer_thread import WriterThread
 
 MAX_WAL_BYTES = 4 * 2**20
@@ -41,6 +41,11 @@ _VOTE_TABLES = (Table.VOTE, Table.FRAGMENT, Table.CLOSED_SET)
 def list_database_files(path: Path) -> list[Path]:
     """Return the main file `path` first."""
     return [path, Path(f"{path}-wal"), Path(f"{path}-shm"), get_counter_path(path)]
+
+
+def _read_modification_time(path: Path) -> int:
+    wal_path = Path(f"{path}-wal")
+    return max(path.stat().st_mtime_ns, wal_path.stat().st_mtime_ns if wal_path.exists() else 0)
 
 
 class Storage:
@@ -63,6 +68,7 @@ class Storage:
         with contextlib.ExitStack() as resources, translate_errors(path):
             self._witness_resources = resources.enter_context(contextlib.ExitStack())
             self._counter = resources.enter_context(contextlib.closing(CommitCounter(path)))
+            self._modification_time_ns = _read_modification_time(path)  # before any write
             verify_file_version(path)
             main_commit_count = read_main_commit_count(path, owner)
             # The writer is closed last, since only it can fold the WAL into the main file.
@@ -96,8 +102,10 @@ class Storage:
         with translate_errors(self._path):
             witness = self._witness = Witness(self._path.parent, self._owner, member, private_key)
             self._witness_resources.callback(witness.close)
-            self.origin = witness.classify_database(self._first_header, self._decided_height)
-            self._witnessed_count = witness.read_commit_count()
+            decision = self.read_row(Key(Table.DECISION, self._decided_height))
+            database = DatabaseSummary(self._first_header, decision, self._modification_time_ns)
+            self.origin = witness.classify_database(database, self._decided_height)
+            self._witnessed_count = witness.commit_count
 
     def read_row(self, key: Key) -> bytes | None:
         if not self._index.has_key(*key):
@@ -144,7 +152,7 @@ class Storage:
             row_count,
             record.commit_count,
             self._checkpoint_count,
-            "" if self._witness is None else self._witness.stamp,
+            self._first_header.stamp if self._witness is None else self._witness.stamp,
         )
 
         def commit() -> None:

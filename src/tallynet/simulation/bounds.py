@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
-from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY, DiskOrigin, DiskRecord
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
 from tallynet.protocol.records.serialization import decode_value
@@ -142,10 +142,7 @@ class FaultBounds:
     def _is_wiped(self, peer: int, height: int) -> bool:
         """A detected restore or copy counts as a wipe."""
         storage = self._simulation.nodes[peer].storage
-        if storage.origin in (DiskOrigin.COPIED, DiskOrigin.RESTORED):
-            return True
-        record = storage.read_row(DISK_RECORD_KEY)
-        if record is not None and height <= decode_value(record, DiskRecord).copied_height:
+        if storage.origin is DiskOrigin.RESTORED:
             return True
         row = storage.read_row(WIPED_HEIGHT_KEY)
         return row is None or height <= decode_value(row, int)

@@ -26,7 +26,7 @@ from tallynet.simulation.storage import Storage
 _TRIGGERS: list[type | Table] = [*FAULT_TYPES, *[*Table] * 5]
 _SPLIT_TRIGGERS: list[type] = [Decided, Decided, Admission]
 _SPLIT_SECONDS = 20.0  # enough for a takeover and a commit
-_ROLLBACK_ORIGINS = (*4 * [DiskOrigin.UNVERIFIED], DiskOrigin.COPIED, DiskOrigin.RESTORED)
+_ROLLBACK_ORIGINS = (*4 * [DiskOrigin.UNVERIFIED], *2 * [DiskOrigin.RESTORED])
 _MAX_SNAPSHOT_COUNT = 6  # for each node
 _MAX_JOIN_COUNT = 4
 _MAX_PARTIAL_PEER_COUNT = 12

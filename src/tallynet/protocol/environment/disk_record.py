@@ -19,13 +19,14 @@ class DiskOrigin(enum.Enum):
 
     CURRENT = enum.auto()  # it is proven to be as the previous process left it
     UNVERIFIED = enum.auto()  # it has the same files, but their volume may have been rolled back
-    COPIED = enum.auto()  # the peer directory was moved or restored
-    RESTORED = enum.auto()  # it lacks commits that the peer has made
+    RESTORED = enum.auto()  # it is a copy, or lacks commits that the peer has made
 
 
 class DiskRecord(Struct, frozen=True, array_like=True):
     # The nonce of the first of the processes that have since followed each other on a current disk.
     incarnation: int = INITIAL_INCARNATION
-    copied_height: int = 0  # the last height of which this copy may lack an answer
-    confirmed_height: int = 0  # every server has answered at this height since the copy was made
-    is_restored: bool = False  # whether a restore is why the peer last counted as wiped
+    # Only formats 4 to 6 set these two. The first is the last height of which a copy of the peer
+    # directory may lack an answer; the second is no longer read.
+    copied_height: int = 0
+    confirmed_height: int = 0
+    is_restored: bool = False  # whether a copy or a restore is why the peer last counted as wiped

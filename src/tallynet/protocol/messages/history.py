@@ -75,7 +75,6 @@ class FreshnessReply(Message, tag=7):
     nonce: Natural
     # The wiped peers that the fleet can do without at that height. Any other waits for the next.
     tolerated: PeerSet = NO_PEERS
-    confirms_copies: bool = False  # every server has answered the poll, and none as wiped
     has_confirmations: bool = False  # if not, no peer has served a round that waits for them
 
 

@@ -43,9 +43,8 @@ def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Setti
 
 def describe_untrusted_quorum(responders: Responders) -> str:
     counts = {
-        "lost, damaged or restored": len(responders.wiped),
-        "moved or restored": len(responders.copied),
-        "restarted": len(responders.restarted - responders.copied),
+        "lost, damaged, moved or restored": len(responders.wiped),
+        "restarted": len(responders.restarted),
     }
     details = "; ".join(f"{name}: {count:,}" for name, count in counts.items() if count)
     return f"{UNTRUSTED_QUORUM_PREFIX} ({details})"

@@ -56,10 +56,9 @@ class DurableAcceptor:
     def handle_request(self, request: Request, send_reply: Callable[[Reply], None]) -> None:
         if request.ballot.counter > MAX_BALLOT_COUNTER:
             raise RemoteProtocolError(f"the ballot counter is {request.ballot.counter}")
-        is_fleet_log = self._key.name == FLEET_LOG
-        responder = self._freshness.describe_responder(self._epoch, is_fleet_log)
+        responder = self._freshness.describe_responder(self._epoch)
         state, reply = apply_request(self.state, request, responder)
-        if is_fleet_log and not isinstance(request, Accept):
+        if self._key.name == FLEET_LOG and not isinstance(request, Accept):
             incarnations = self._freshness.list_incarnations(self._epoch)
             self._confirmed.update(request.confirmed if self._epoch.names_incarnations else ())
             confirmed = tuple(sorted(self._confirmed.items()))

@@ -66,13 +66,10 @@ class Freshness:
         if row is None:
             self._write_record(is_restored=False)
         elif origin is DiskOrigin.RESTORED or is_mixed:
-            self._wiped_height = UNBOUNDED_HEIGHT
-            disk.write_row(WIPED_HEIGHT_KEY, encode_value(UNBOUNDED_HEIGHT))
-            self._write_record(is_restored=True)
-        elif origin is DiskOrigin.COPIED:
-            self._write_record(copied_height=UNBOUNDED_HEIGHT, confirmed_height=0)
-        is_bounded = max(self._wiped_height, self._record.copied_height) < get_height()
-        if not (origin is DiskOrigin.CURRENT and is_bounded):
+            self._record_restore(UNBOUNDED_HEIGHT)
+        elif self._record.copied_height > self._wiped_height:
+            self._record_restore(self._record.copied_height)
+        if not (origin is DiskOrigin.CURRENT and self._wiped_height < get_height()):
             self._write_record(incarnation=self._nonce)
 
     @property
@@ -94,14 +91,11 @@ class Freshness:
             return AcceptorStatus.FRESH
         return AcceptorStatus.WIPED if height <= self._wiped_height else AcceptorStatus.RESTARTED
 
-    def describe_responder(self, epoch: Epoch, is_fleet_log: bool) -> Responders:
+    def describe_responder(self, epoch: Epoch) -> Responders:
         """Return this peer as its acceptor's reply has it, which concerns only that one's rows."""
         height, record = epoch.height, self._record
         if (status := self.get_acceptor_status(height)) is AcceptorStatus.WIPED:
             return Responders.from_member(self._index, status)
-        is_confirmed = is_fleet_log and height == record.confirmed_height
-        if height <= record.copied_height and not is_confirmed:
-            return Responders.from_member(self._index, AcceptorStatus.RESTARTED, is_copied=True)
         default = INITIAL_INCARNATION if height == BOOTSTRAP_HEIGHT else None
         if (named := epoch.incarnations.get(self._index, default)) is not None:
             is_named = named == record.incarnation
@@ -110,32 +104,25 @@ class Freshness:
 
     def list_incarnations(self, epoch: Epoch) -> Incarnations:
         """Return this acceptor's if a decision may name it. A recovery names every lost disk."""
-        is_lost = epoch.height <= max(self._wiped_height, self._record.copied_height)
+        is_lost = epoch.height <= self._wiped_height
         is_listed = self._is_acceptor and (epoch.names_incarnations or is_lost)
         return ((self._index, self._record.incarnation),) if is_listed else ()
 
     def describe_disk(self, epoch: Epoch) -> str:
         """Return why this acceptor counts for no majority, or "" if it does count."""
-        responder = self.describe_responder(epoch, is_fleet_log=True)
-        if self._is_acceptor and responder.copied:
-            return "its directory was moved or restored, so it counts only if every server answers"
-        if self._is_acceptor and responder.wiped:
-            cause = "restored from a backup" if self._record.is_restored else "lost or damaged"
+        if self._is_acceptor and self.get_acceptor_status(epoch.height) is AcceptorStatus.WIPED:
+            is_restored = self._record.is_restored
+            cause = "moved or restored from a backup" if is_restored else "lost or damaged"
             return f"its disk was {cause}, so that quorum needs most peers to have their disks"
         return ""
 
     def handle_freshness_reply(self, reply: FreshnessReply) -> None:
         if reply.nonce == self._nonce:
             # An operator who replaces disks in turn waits for `ready` before the next one.
-            height, record = reply.undecided_height, self._record
+            height = reply.undecided_height
             is_wiped = self.get_acceptor_status(height) is AcceptorStatus.WIPED
-            is_copied = record.confirmed_height < height <= record.copied_height
-            is_lost = is_wiped or (is_copied and not reply.confirms_copies)
-            is_held = is_lost and self._is_acceptor and self._index not in reply.tolerated
+            is_held = is_wiped and self._is_acceptor and self._index not in reply.tolerated
             self._apply_proof(height, is_held)
-            if is_copied and reply.confirms_copies:
-                self._write_record(confirmed_height=height)
-                self._disk.request_sync()
 
     def handle_decisions(self, decisions: list[Decision]) -> None:
         """A decision that names this process was proposed, and so chosen, after its start."""
@@ -154,11 +141,13 @@ class Freshness:
             self._wiped_height = height
             self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))
             self._disk.request_sync()
-        if height < self._record.copied_height:
-            self._write_record(copied_height=height)
-            self._disk.request_sync()
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
+
+    def _record_restore(self, wiped_height: int) -> None:
+        self._wiped_height = wiped_height
+        self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(wiped_height))
+        self._write_record(is_restored=True, copied_height=0)
 
     def _write_record(self, **changes: Any) -> None:
         """The row joins the next commit. Without one, the next process finds the same origin."""

@@ -65,7 +65,6 @@ class FreshnessRequests:
         height: int,
         undecided_height: int,
         tolerated: PeerSet,
-        confirms_copies: bool = False,
         has_confirmations: bool = False,
     ) -> PeerSet:
         """Answer the requests up to `last_number`, and return their `peers`."""
@@ -75,8 +74,6 @@ class FreshnessRequests:
                 break
             del self._requests[sender, nonce]
             peers |= request.peers
-            reply = FreshnessReply(
-                height, undecided_height, nonce, tolerated, confirms_copies, has_confirmations
-            )
+            reply = FreshnessReply(height, undecided_height, nonce, tolerated, has_confirmations)
             self._outbox.send_message(sender, reply)
         return peers

@@ -18,12 +18,11 @@ class FreshnessProver:
     def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self.requests = FreshnessRequests(environment)
         self.confirmed = NO_PEERS  # at the bootstrap height: the peers that have a proof
-        self.wiped = NO_PEERS  # with the unconfirmed copies; a peer stays so for a height
+        self.wiped = NO_PEERS  # a peer stays so for a height
         self.is_renewing = False
         self._epoch = epoch
         self._incarnations: dict[int, int] = {}  # by acceptor: that of its last request
         self._tolerated = NO_PEERS  # the wiped peers, once a whole poll has found them few enough
-        self._copies = NO_PEERS  # they are not tolerated, and their requests wait for a whole poll
         self._polled_number = 0  # of the last request that arrived before the current poll
 
     @property
@@ -32,7 +31,7 @@ class FreshnessProver:
 
     @property
     def has_untolerated_peers(self) -> bool:
-        return self.wiped != self._tolerated or bool(self._copies)
+        return self.wiped != self._tolerated
 
     def handle_poll_start(self) -> Incarnations:
         """Return those of the processes that the poll confirms, if the decision names them."""
@@ -67,19 +66,12 @@ class FreshnessProver:
         self, responders: Responders, is_complete: bool, has_confirmations: bool
     ) -> None:
         """`responders` have accepted nothing, which proves that the height is undecided."""
-        confirms_copies = self._epoch.layout.fleet_rule.confirms_copies(responders)
         self.wiped |= responders.wiped
-        if is_complete and not confirms_copies:
-            self.wiped |= responders.copied
         if is_complete and self.wiped:
             spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
             self.is_renewing = 100 * len(self.wiped) >= RENEWAL_WIPED_PERCENT * spare_count
             self._tolerated = NO_PEERS if self.is_renewing else self.wiped
-        if is_complete:
-            self._copies = responders.copied - self._tolerated
-        elif self._copies and not confirms_copies:
-            return
         height = self._epoch.height
         self.confirmed |= self.requests.send_replies(
-            self._polled_number, height, height, self._tolerated, confirms_copies, has_confirmations
+            self._polled_number, height, height, self._tolerated, has_confirmations
         )

@@ -73,7 +73,6 @@ class FreshnessForwarder:
                     self._history.height,
                     reply.undecided_height,
                     reply.tolerated,
-                    reply.confirms_copies,
                     reply.has_confirmations,
                 )
                 if not level.requests:
