@@ -57,3 +57,9 @@ server is down. If a holder fails before the first decision after a move of all 
 `tests/operations/test_restores.py`, `tests/simulation/test_incarnations.py` and `tests/consensus/test_copies.py`. The
 random scenarios now include detected restores and copies. `tests/runtime/test_divergence.py` relied on the bug to fork a network, and
 now orders a recovery.
+
+## Second fix
+
+The first pair above was a choice, not an impossibility: a move need not go on with no step. Every copy of a directory that has run now counts as
+wiped, and the status *copied* is gone ([the marker](../decisions/commit-marker.md)). The birth time that the table rejects is available through `statx`,
+and a file name covers `cp` over the files. `test_all_directories_are_restored_on_other_hosts` passes. The second pair is impossible, and is a limit in the README.

@@ -17,3 +17,9 @@ The upgrade steps replace the earlier backups.
 ## Test
 
 `tests/runtime/test_witness.py`: `test_backup_of_an_earlier_release_is_a_restore_on_another_host`, expected to fail.
+
+## Second fix
+
+"None is possible" was wrong: the files have the same bytes, but not the same birth time. A database without a stamp counts as wiped if its file is younger
+than its last decision, which a network that has decided anything since its move does not show ([the marker](../decisions/commit-marker.md)). The test above
+passes. `test_backup_counts_as_wiped_and_a_recovery_keeps_its_rounds` restores the stored network of each format.
