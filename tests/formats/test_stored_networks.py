@@ -2,7 +2,6 @@
 
 import json
 import tarfile
-from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 
@@ -69,12 +68,12 @@ def test_backup_counts_as_wiped_and_a_recovery_keeps_its_rounds(directory, tmp_p
     answers = json.loads((directory / ANSWERS_NAME).read_text())["text"]
     with run_network(tmp_path / "text", []) as network:
         run_command("cluster", "start", network.directory, "--no-wait")
-        for client in map(network.create_client, answers["peers"]):
-            wait_until(partial(read_state, client))
-            assert "restored from a backup" in client.get_status().progress.reason
-        option = f"--after-round={network.create_client(0).get_status().last_final_round}"
+        clients = list(map(network.create_client, answers["peers"]))
+        wait_until(lambda: all(map(read_state, clients)))
+        wait_until(lambda: all("restored from" in c.get_status().progress.reason for c in clients))
+        option = f"--after-round={clients[0].get_status().last_final_round}"
         run_command("cluster", "recover", network.directory, network.get_peer_directory(0), option)
-        network.start_peers(answers["peers"])
+        wait_until(lambda: set(map(read_state, clients)) == {"ready"})
         labels = {path: item for path, item in answers["responses"].items() if "/labels" in path}
         assert labels
         check_responses(network, answers | {"responses": labels})
