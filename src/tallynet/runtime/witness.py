@@ -46,7 +46,7 @@ class Witness:
         self.stamp = self._marker.stamp  # for the header of each commit
         with contextlib.ExitStack() as resources:
             self._host: HostRecord | None = None
-            records = []
+            records = list[CommitRecord]()
             if not member.is_intermittent:
                 self._host = HostRecord(state_path.parent, owner, private_key)
                 resources.callback(self._host.close)
