@@ -146,8 +146,8 @@ SEEDED_BUGS = {
         [
             Patch(
                 combine_inputs,
-                "merge_tallies(tallies)",
-                "merge_tallies(tallies[:1] + tallies[:-1])",
+                "zip(tallies, inputs, strict=True)",
+                "zip(tallies[:1] + tallies[:-1], inputs, strict=True)",
             )
         ],
     ),

@@ -84,13 +84,13 @@ def test_parallel_reads_count_each_slice_once(monkeypatch):
     for _ in round_numbers:
         run_round(simulation, range(PEER_COUNT))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)  # the servers unload their counts
-    finish_counting = TaskRunner._finish_counting
+    handle_count = TaskRunner._handle_count
 
-    def record_count(runner, job, closed_set):
+    def record_count(runner, job):
         counts[runner._index, runner._epoch.height, job.task] += 1
-        finish_counting(runner, job, closed_set)
+        handle_count(runner, job)
 
-    monkeypatch.setattr(TaskRunner, "_finish_counting", record_count)
+    monkeypatch.setattr(TaskRunner, "_handle_count", record_count)
     for round_number in round_numbers:
         simulation.clients[0].read_tally(round_number, range(PROBE_COUNT))
     simulation.wait_for_answers(TIMEOUT_SECONDS)

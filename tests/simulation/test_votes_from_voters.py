@@ -217,6 +217,7 @@ def test_reads_of_an_unavailable_tally_cause_one_abort():
     simulation, servers, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
     holders = list_first_holders(simulation)
     voters = simulation.chain.get_epoch(2).layout.get_cell(holders[0]).voters
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)  # the servers unload the round's tally
     simulation.stop_peers([*holders, min({*voters} & {*phones})])
 
     assert poll_tally(simulation, min({*servers} - {*holders}), 200) == (None, False)

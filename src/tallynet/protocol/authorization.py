@@ -11,6 +11,7 @@ from typing import Any
 
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
+from tallynet.protocol.chain.tally_plan import find_tally_plan
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
     cell_log,
@@ -167,28 +168,25 @@ class Sender:
         return all(self._is_custodian_of(item.voter) for item in message.fragments)
 
     def is_executor(self, message: tallying.TaskResult | tallying.TaskRefusal) -> bool:
-        is_valid = self._epoch.graph.is_valid_edge(message.edge)
-        return is_valid and self.index in self._custody.iterate_executors(message.edge.task)
+        plan = find_tally_plan(self._authorizer.chain, self._epoch, message.batch_checksum)
+        if plan is None or not plan.is_valid_edge(message.edge):
+            return False
+        return self.index in plan.iterate_executors(message.edge.task)
 
     def is_consumer_or_reader(self, message: tallying.TaskRequest) -> bool:
         """A reader gets only complete tallies, of a final round, and with any needed permission."""
-        authorizer, custody, graph = self._authorizer, self._custody, self._epoch.graph
-        edge, permission = message.edge, message.permission
-        if not graph.is_valid_edge(edge):
+        authorizer, edge, permission = self._authorizer, message.edge, message.permission
+        plan = find_tally_plan(authorizer.chain, self._epoch, message.batch_checksum)
+        if plan is None or not plan.is_valid_edge(edge):
             return False
-        if self._epoch.height < authorizer.chain.height:
-            if not custody.is_final:  # two attempts can differ by one vote
-                return False
+        if plan.is_final:
             if not authorizer.is_tally_permitted(self._epoch.round_number, permission):
                 return False
-            if graph.is_complete(edge.task) and (
+            if plan.graph.is_complete(edge.task) and (
                 permission is None or permission.reader == self.index
             ):
                 return True
-        return any(
-            consumed == edge and self.index in custody.iterate_executors(consumer)
-            for consumer, consumed in graph.list_consumers(edge.task)
-        )
+        return plan.is_consumer(self.index, edge)
 
     def _is_custodian_of(self, voter: int) -> bool:
         return self.index == voter or self._custody.is_custodian(self.index, voter)

@@ -1,7 +1,7 @@
 """The values that cross the boundary between `Peer` and its driver (runtime or simulator)."""
 
 import enum
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol
 
 from msgspec import Struct
@@ -44,6 +44,9 @@ class StorageReader(Protocol):
 
     def read_rows(self, table: Table, number: int) -> Mapping[bytes, bytes]:
         """Return the value for each `Key.name` that is stored under `table` and `number`."""
+
+    def list_names(self, table: Table, number: int) -> Collection[bytes]:
+        """Return the keys of `read_rows`, without reading the values."""
 
 
 class WriteBatch(Struct):

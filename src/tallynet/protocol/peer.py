@@ -503,7 +503,7 @@ class Peer:
         was_ready = ended is not None and ended.is_ready
         if ended is not None:
             ended.announce_decision(decisions[0].compute_hash())
-        self._height_states.unload_height(self._history.height)
+        self._height_states.end_height(decisions[0])
         first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
         discard_abandoned_rows(self._disk, history, decisions, self._identity)

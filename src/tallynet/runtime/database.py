@@ -40,6 +40,7 @@ ON CONFLICT (kind, number, name) DO UPDATE SET checksum = excluded.checksum, val
 """
 SELECT_ALL = "SELECT kind, number, name, checksum, value FROM entries"
 SELECT_GROUP = f"{SELECT_ALL} WHERE kind = ? AND number = ?"
+SELECT_NAMES = "SELECT name FROM entries WHERE kind = ? AND number = ?"
 SELECT_ROW = f"{SELECT_GROUP} AND name = ?"
 _PRAGMAS = (
     "synchronous = FULL",  # fsync the WAL in every commit

@@ -15,6 +15,7 @@ from tallynet.runtime.database import (
     HEADER_KEY,
     SELECT_ALL,
     SELECT_GROUP,
+    SELECT_NAMES,
     SELECT_ROW,
     DatabaseDamagedError,
     Header,
@@ -122,6 +123,16 @@ class Storage:
         if sum(self._index.has_key(table, number, name) for name in values) != expected_count:
             raise DatabaseDamagedError(f"a row of {table.name} {number} is missing")
         return values
+
+    def list_names(self, table: Table, number: int) -> list[bytes]:
+        if not (expected_count := self._index.count_names(table, number)):
+            return []
+        with translate_errors(self._path):
+            rows = self._read_cursor.execute(SELECT_NAMES, (int(table), number)).fetchall()
+        names = list({name for (name,) in rows if self._index.has_key(table, number, name)})
+        if len(names) != expected_count:
+            raise DatabaseDamagedError(f"a row of {table.name} {number} is missing")
+        return names
 
     def start_write(self, batch: WriteBatch, on_done: Callable[[Exception | None], None]) -> None:
         """Commit and fsync `batch`, then call `on_done` with the exception, if any.

@@ -25,6 +25,9 @@ class Storage:
     def read_rows(self, table: Table, number: int) -> Mapping[bytes, bytes]:
         return self.tables[table].get(number, {})
 
+    def list_names(self, table: Table, number: int) -> Collection[bytes]:
+        return self.read_rows(table, number).keys()
+
     def apply_batch(self, batch: WriteBatch) -> None:
         for table, start in batch.discards.items():
             self.tables[table] = {n: rows for n, rows in self.tables[table].items() if n < start}

@@ -3,11 +3,12 @@
 import hashlib
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tallynet.tally.steps import SCAN_NANOSECONDS, Steps, run_steps
 from tallynet.tally.vector import (
     ABSTAIN,
     CountExponents,
@@ -17,6 +18,7 @@ from tallynet.tally.vector import (
 )
 
 _INT32_BITS = 31
+_INT64_BITS = 63
 _CLASS_MASK = (1 << _INT32_BITS) - 1
 
 
@@ -108,11 +110,21 @@ class Tally:
         3. The class of each entry, in CSR order.
         4. The count of each entry, in CSR order.
         """
-        digest = hashlib.sha256()
-        header = np.array([self.start, self.stop - self.start])
-        for values in (header, self.row_lengths, self.classes, self.counts):
-            digest.update(values.astype("<u4").data)
-        return digest.digest()
+        return run_steps(hash_pages([self]))
+
+
+def hash_pages(pages: Sequence[Tally]) -> Steps[bytes]:
+    """Return `concatenate_tallies(pages).compute_digest()`."""
+    digest = hashlib.sha256()
+    for values in chain(
+        [np.array([pages[0].start, pages[-1].stop - pages[0].start])],
+        (page.row_lengths for page in pages),
+        (page.classes for page in pages),
+        (page.counts for page in pages),
+    ):
+        digest.update(values.astype("<u4").data)
+        yield SCAN_NANOSECONDS * len(values)
+    return digest.digest()
 
 
 def count_votes(votes: NDArray[np.int32], start: int) -> Tally:
@@ -138,22 +150,48 @@ def merge_tallies(tallies: Sequence[Tally]) -> Tally:
         raise ValueError(f"tallies cover the ranges {sorted(ranges)}; expected exactly one range")
     if len(tallies) == 1:
         return tallies[0]
-    start, stop = ranges.pop()
-    row_keys = np.arange(stop - start + 1, dtype=np.int64) << _INT32_BITS
-    keys = np.concatenate([row_keys[:-1].repeat(t.row_lengths) | t.classes for t in tallies])
-    # The stable sort merges the runs that are already sorted.
-    order = keys.argsort(kind="stable")
-    keys = keys.take(order)
-    run_starts = find_run_boundaries(keys)[:-1]
-    counts = np.concatenate([tally.counts for tally in tallies]).take(order)
-    keys = keys.take(run_starts)
+    return merge_rows(tallies, *ranges.pop(), sum(tally.voter_count for tally in tallies))
+
+
+def merge_rows(tallies: Sequence[Tally], start: int, stop: int, voter_count: int) -> Tally:
+    """Return the sum of the entries that `tallies` have for the probes `start` to `stop` - 1.
+
+    At least one must have such a probe. Counts may be negative, if each sum is 0 to `voter_count`.
+    """
+    row_indices = np.arange(stop - start + 1, dtype=np.int64)
+    rows, lengths, classes, counts = [], [], [], []
+    for tally in tallies:
+        first, last = max(start, tally.start), min(stop, tally.stop)
+        if first <= last:
+            offsets = tally.row_offsets[first - tally.start : last - tally.start + 1]
+            rows.append(row_indices[first - start : last - start])
+            lengths.append(offsets[1:] - offsets[:-1])
+            classes.append(tally.classes[offsets[0] : offsets[-1]])
+            counts.append(tally.counts[offsets[0] : offsets[-1]])
+    # An entry is the bit fields (row, class, count), so one vectorized sort moves all three.
+    entries = np.concatenate(classes, dtype=np.int64)
+    class_bits, count_bits = int(entries.max(initial=0)).bit_length(), voter_count.bit_length()
+    if (stop - start).bit_length() + class_bits + count_bits > _INT64_BITS:
+        halves = pairwise((start, (start + stop) // 2, stop))
+        return concatenate_tallies([merge_rows(tallies, *half, voter_count) for half in halves])
+    count_mask = (1 << count_bits) - 1
+    entries |= (np.concatenate(rows) << class_bits).repeat(np.concatenate(lengths))
+    entries <<= count_bits
+    entries |= np.concatenate(counts) & count_mask
+    entries.sort()
+    # Sums are taken modulo 2^`count_bits`, so neither the other fields nor an overflow matter.
+    sums = entries.astype(np.uint32).cumsum(dtype=np.uint32)
+    entries >>= count_bits
+    last_entries = find_run_boundaries(entries)[1:] - 1
+    keys, totals = entries.take(last_entries), sums.take(last_entries)
+    totals[1:] -= totals[:-1]
+    totals &= count_mask
+    if not totals.all():
+        keys, totals = keys[totals != 0], totals[totals != 0]
+    row_offsets = keys.searchsorted(row_indices << class_bits)
+    keys &= (1 << class_bits) - 1
     return Tally(
-        start,
-        stop,
-        sum(tally.voter_count for tally in tallies),
-        keys.searchsorted(row_keys),
-        (keys & _CLASS_MASK).astype(np.int32),
-        np.add.reduceat(counts, run_starts, dtype=np.int32),
+        start, stop, voter_count, row_offsets, keys.astype(np.int32), totals.view(np.int32)
     )
 
 

@@ -5,14 +5,12 @@ from itertools import islice
 
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.placement import mix_integers
 from tallynet.protocol.placement.repairers import (
     REPAIRER_CHOICE_COUNT,
     RepairView,
     assign_stored_fragments,
     build_repair_view,
 )
-from tallynet.protocol.placement.task_graph import Task, TaskKind
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 
@@ -76,13 +74,3 @@ class Custody:
             if cell.holders[index] not in present:
                 repairers = layout.iterate_repairers(self._epoch.height, cell.index, index)
                 yield from islice(repairers, REPAIRER_CHOICE_COUNT)
-
-    def iterate_executors(self, task: Task) -> Iterator[int]:
-        epoch, graph = self._epoch, self._epoch.graph
-        yield from graph.iterate_executors(task, epoch.height)
-        if graph.get_kind(task) is TaskKind.LABEL:
-            task = task._replace(stage=task.stage - 1)
-        if graph.get_kind(task) is TaskKind.COUNT:
-            yield from self.iterate_successors(epoch.layout.cells[task.group], task.part)
-        elif self.is_final:
-            yield from self._history.epoch.layout.iterate_workers(mix_integers(*task))

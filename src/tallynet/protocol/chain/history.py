@@ -12,7 +12,7 @@ from tallynet.protocol.chain.reachability import RecentReachability
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Genesis, Removal
+from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.placement.layout import Layout, build_layout
@@ -58,18 +58,23 @@ class Epoch:
     attempt: int
     registry: Registry
     layout: Layout
-    graph: TaskGraph
     placement_height: int  # the first height with this layout's placement
     earlier_quorum_time: float | None  # the Unix time at which an earlier height had its quorum
     incarnations: Mapping[int, int]  # by acceptor: the one that the previous decision names
     round_height: int  # the first height of the round
     attempt_height: int  # the first height of the attempt
     _load_ledger: Callable[[], Ledger] = field(compare=False, repr=False)
+    settings: Settings
 
     @cached_property
     def ledger(self) -> Ledger:
         """The round's ledger before this height's decision."""
         return self._load_ledger()
+
+    @cached_property
+    def graph(self) -> TaskGraph:
+        """The tasks that compute this height's `Final`."""
+        return build_task_graph(self.settings, self.layout, bool(self.ledger.voters))
 
     @property
     def names_incarnations(self) -> bool:
@@ -223,7 +228,6 @@ class History:
         layout = build_layout(
             settings, build_placement(settings, registry, placed, version), reachable, leaving
         )
-        graph = build_task_graph(settings, layout)
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
         round_height = self.list_heights(position.round_number).start
         attempt_height = self._attempt_heights[bisect.bisect(self._attempt_heights, height) - 1]
@@ -231,13 +235,13 @@ class History:
             *position,
             registry,
             layout,
-            graph,
             placement_height,
             quorum_time,
             dict(named),
             round_height,
             max(round_height, attempt_height),
             partial(self._compute_ledger, position.round_number, height),
+            settings,
         )
 
     def _compute_ledger(self, round_number: int, height: int) -> Ledger:

@@ -59,6 +59,15 @@ class Disk:
             rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
         return rows
 
+    def list_names(self, table: Table, number: int) -> set[bytes]:
+        """Return the keys of `read_rows`, without reading the values."""
+        names = set(self._reader.list_names(table, number))
+        for batch in filter(None, (self._outstanding, self._next)):
+            if number >= batch.discards.get(table, math.inf):
+                names = set()
+            names.update(key.name for key in batch.rows if key[:2] == (table, number))
+        return names
+
     def list_unsynced_numbers(self, table: Table) -> list[int]:
         """Return the `Key.number` of each row of `table` that is written and not yet fsynced."""
         batches = filter(None, (self._outstanding, self._next))

@@ -61,6 +61,7 @@ class Mark(enum.Enum):
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
     REPAIR_ABANDONED = enum.auto()
     SLICE_UNDECODABLE = enum.auto()
+    UNADMITTED_VOTE_SUBTRACTED = enum.auto()
     # The others need a peer that does not follow the protocol.
     PROPOSAL_REFUSED = enum.auto()
     UPLOAD_REFUSED = enum.auto()

@@ -10,6 +10,9 @@ from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.permission import TallyPermission
 
+# Selects the tasks of one batch of `subject_height`; see chain/tally_plan.py.
+BatchChecksum = Natural | None
+
 
 class ConnectionRequest(NamedTuple):
     """Asks the outbound-only `voters` to connect to `server`; see voter_connections.py."""
@@ -36,6 +39,7 @@ class TaskRequest(TallyMessage, tag=42):
     is_substitute_allowed: bool
     permission: TallyPermission | None = None  # of the read that causes the request
     row_offset: Natural = 0  # the number of rows of `edge` that the sender has received
+    batch_checksum: BatchChecksum = None
 
 
 class TaskResult(TallyMessage, tag=43):
@@ -46,6 +50,7 @@ class TaskResult(TallyMessage, tag=43):
     digest: bytes = b""
     # The start and stop probe of `payload`, if it is one page of a tally; see tally_pages.py.
     page: tuple[Natural, Natural] | None = None
+    batch_checksum: BatchChecksum = None
 
 
 class TaskRefusal(TallyMessage, tag=61):
@@ -53,6 +58,7 @@ class TaskRefusal(TallyMessage, tag=61):
 
     edge: Edge
     is_lost: bool = False  # instead, a server has proven that no server has an input
+    batch_checksum: BatchChecksum = None
 
 
 class RestoreRequest(TallyMessage, tag=44):

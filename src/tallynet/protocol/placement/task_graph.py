@@ -2,6 +2,7 @@
 
     COUNT   one task per cell and data slice; counts that slice of the cell's votes
     MERGE   butterfly levels; each task adds up to `merge_radix` groups of cells over a probe range
+    SUM     only if the round's ledger lists voters; adds their tally over a probe range
     LABEL   takes the complete tally of a probe range; returns its labels and digest
     GATHER  concatenates up to `gather_radix` ranges; the last one runs on the proposer
 
@@ -18,6 +19,7 @@ from functools import cached_property, lru_cache
 from typing import NamedTuple
 
 from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import PROPOSER_COUNT
@@ -25,13 +27,19 @@ from tallynet.tally.vector import split_range
 
 # A MERGE task receives about this many times the bytes that one task below it produces.
 MERGE_LOAD_FACTOR = 3
+# Part of the disk format, like all part bounds: `Final.tally_digest` hashes the parts.
+SUM_PART_COUNT = 128
 
 
 class TaskKind(enum.Enum):
     COUNT = enum.auto()
     MERGE = enum.auto()
+    SUM = enum.auto()
     LABEL = enum.auto()
     GATHER = enum.auto()
+
+
+_CELL_KINDS = (TaskKind.COUNT, TaskKind.MERGE)
 
 
 class Task(NamedTuple):
@@ -65,7 +73,19 @@ class _Stage:
 
 
 @lru_cache(maxsize=1)
-def _plan_stages(settings: Settings, cell_count: int, slice_count: int) -> list[_Stage]:
+def list_sum_bounds(probe_count: int) -> list[int]:
+    """They do not depend on the layout, so a part's running sum outlives a height."""
+    return split_range(0, probe_count, min(SUM_PART_COUNT, probe_count))
+
+
+def iterate_sum_executors(layout: Layout, part: int) -> Iterator[int]:
+    return layout.iterate_workers(PROPOSER_COUNT + part)
+
+
+@lru_cache(maxsize=4)
+def _plan_stages(
+    settings: Settings, cell_count: int, slice_count: int, has_sum: bool
+) -> list[_Stage]:
     slice_bounds = split_range(0, settings.probe_count, slice_count)
     stages = [_Stage(TaskKind.COUNT, list(range(cell_count + 1)), slice_bounds)]
     first_worker = PROPOSER_COUNT
@@ -82,6 +102,9 @@ def _plan_stages(settings: Settings, cell_count: int, slice_count: int) -> list[
         for start, stop in itertools.pairwise(below.part_bounds):
             bounds += split_range(start, stop, min(split_count, stop - start))[1:]
         add_stage(TaskKind.MERGE, split_range(0, below.group_count, group_count), bounds)
+    if has_sum:
+        bounds = list_sum_bounds(settings.probe_count)
+        stages.append(_Stage(TaskKind.SUM, [0, 1], bounds, PROPOSER_COUNT))
     bounds = stages[-1].part_bounds
     stages.append(_Stage(TaskKind.LABEL, [0, 1], bounds))
     while stages[-1].kind is TaskKind.LABEL or len(bounds) > 2:
@@ -91,13 +114,23 @@ def _plan_stages(settings: Settings, cell_count: int, slice_count: int) -> list[
 
 
 class TaskGraph:
-    def __init__(self, settings: Settings, layout: Layout) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        layout: Layout,
+        has_sum: bool = False,
+        cells: PeerSet | None = None,
+    ) -> None:
+        """With `cells`, no task needs an input from any other cell."""
         self._layout = layout
         self._settings = settings
+        self._has_sum = has_sum
+        self._cells = cells
 
     @cached_property
     def _stages(self) -> list[_Stage]:
-        return _plan_stages(self._settings, len(self._layout.cells), self._layout.slice_count)
+        layout = self._layout
+        return _plan_stages(self._settings, len(layout.cells), layout.slice_count, self._has_sum)
 
     @cached_property
     def _tally_stage(self) -> int:
@@ -120,7 +153,7 @@ class TaskGraph:
         return self._stages[task.stage].kind
 
     def is_complete(self, task: Task) -> bool:
-        """Return whether the output of `task` covers every cell."""
+        """Return whether the output of `task` covers every cell, and the ledger."""
         return task.stage >= self._tally_stage
 
     def get_range(self, task: Task) -> tuple[int, int]:
@@ -134,6 +167,8 @@ class TaskGraph:
         stage = self._stages[task.stage]
         if task.group >= stage.group_count or task.part >= stage.part_count:
             return False
+        if not self._has_cells(task.stage, task.group):
+            return False
         start, stop = self.get_range(task)
         if stage.kind in (TaskKind.LABEL, TaskKind.GATHER):  # its digest covers the whole range
             return (edge.start, edge.stop) == (start, stop)
@@ -143,8 +178,12 @@ class TaskGraph:
         if self.get_kind(task) is TaskKind.COUNT:
             return []
         groups = range(*self._stages[task.stage].group_bounds[task.group : task.group + 2])
-        start, stop = self.get_range(task)
-        return [e for group in groups for e in self._list_edges(task.stage - 1, group, start, stop)]
+        return [
+            edge
+            for group in groups
+            if self._has_cells(task.stage - 1, group)
+            for edge in self._list_edges(task.stage - 1, group, *self.get_range(task))
+        ]
 
     def list_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
         """Return the tasks that need output of `task`, each with the edge that it needs."""
@@ -170,6 +209,19 @@ class TaskGraph:
 
         return list(expand_task(self.root))
 
+    def list_tally_edges(self, start: int, stop: int) -> list[Edge]:
+        """Return the complete tally of exactly the given probes. The edges ascend by probe."""
+        return self._list_edges(self._tally_stage, 0, start, stop)
+
+    def _has_cells(self, stage: int, group: int) -> bool:
+        """Return whether the tasks of that group have anything to count."""
+        if self._cells is None or self._stages[stage].kind not in _CELL_KINDS:
+            return True
+        start, stop = group, group + 1
+        for item in self._stages[stage:0:-1]:
+            start, stop = item.group_bounds[start], item.group_bounds[stop]
+        return bool(self._cells & PeerSet.from_range(start, stop))
+
     def _list_edges(self, stage: int, group: int, start: int, stop: int) -> list[Edge]:
         bounds = self._stages[stage].part_bounds
         return [
@@ -181,11 +233,11 @@ class TaskGraph:
         """Return the peers to which `peer` pushes outputs if nothing fails."""
         return [
             next(self.iterate_executors(consumer, height))
-            for task in self._list_own_tasks(peer)
+            for task in self.list_own_tasks(peer)
             for consumer, _ in self.list_consumers(task)
         ]
 
-    def _list_own_tasks(self, peer: int) -> list[Task]:
+    def list_own_tasks(self, peer: int) -> list[Task]:
         """Return the tasks, other than the root, whose first executor is `peer`."""
         tasks, cell = [], self._layout.get_cell(peer)
         if cell is not None and peer in cell.holders[: cell.slice_count]:
@@ -214,5 +266,5 @@ class TaskGraph:
 
 
 @lru_cache(maxsize=2)
-def build_task_graph(settings: Settings, layout: Layout) -> TaskGraph:
-    return TaskGraph(settings, layout)
+def build_task_graph(settings: Settings, layout: Layout, has_sum: bool = False) -> TaskGraph:
+    return TaskGraph(settings, layout, has_sum)

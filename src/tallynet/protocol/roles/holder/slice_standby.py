@@ -47,6 +47,7 @@ class SliceStandby:
         self._cell = cell
         self._store = store
         self._runner = state.runner
+        self._counts = state.counts
         self._reconstruction = state.reconstruction
         self._admissions: Admissions = {}
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
@@ -74,6 +75,7 @@ class SliceStandby:
         for slice_index, assignment in self._assignments.items():
             if not (assignment.executor == self._index or self._store.allows_hedges):
                 continue
+            self._counts.get_counter(self._cell, slice_index)  # it counts during the voting
             self._fill_gaps(slice_index, assignment)
             if assignment.executor == self._index or (
                 is_ending and self._should_replace_executor(assignment)
@@ -98,7 +100,7 @@ class SliceStandby:
             assignment.gap_times = {
                 vote: assignment.gap_times.get(vote, now)
                 for vote in self._admissions.items()
-                if self._store.get_fragment(*vote, slice_index) is None
+                if not self._store.has_fragment(*vote, slice_index)
             }
             self._clock.schedule_check(now)
 
@@ -109,7 +111,7 @@ class SliceStandby:
             self._detector.hedge_timeout_seconds if is_executor else self._timing.pull_delay_seconds
         )
         for vote, time in list(assignment.gap_times.items()):
-            if self._store.get_fragment(*vote, slice_index) is not None:
+            if self._store.has_fragment(*vote, slice_index):
                 del assignment.gap_times[vote]
             elif (is_executor or self._closed_time == math.inf) and self._clock.check_deadline(
                 time + delay

@@ -56,4 +56,4 @@ class MissedVotes:
         store = self._height_states.get_store(epoch.height)
         keys = {(*vote, index) for vote in state.admissions.items()}
         keys -= self._lost[1] if self._lost[0] == epoch.height else set()
-        return {key for key in keys if store.get_fragment(*key) is None}
+        return {key for key in keys if not store.has_fragment(*key)}

@@ -349,7 +349,7 @@ class Repair:
                 return None
             keys = {(*vote, fragment_index) for vote in votes.items()}
             keys -= self._get_losses(job).get(job.height, set())
-            missing += [key for key in keys if store.get_fragment(*key) is None]
+            missing += [key for key in keys if not store.has_fragment(*key)]
         return missing
 
     def _request_fragments(self, job: _Job, missing: list[FragmentKey]) -> None:

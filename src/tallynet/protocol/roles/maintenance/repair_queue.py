@@ -133,7 +133,7 @@ class RepairQueue:
             and self._disk.is_synced(Table.CLOSED_SET, height)
             and all(
                 (closed_set := store.get_closed_set(cell_index)) is not None
-                and all(store.get_fragment(*vote, index) is not None for vote in closed_set.items())
+                and all(store.has_fragment(*vote, index) for vote in closed_set.items())
                 for cell_index, index in self._list_own_assignments(store.epoch)
             )
         )

@@ -1,12 +1,14 @@
 """The per-height state for tallying: always for the current height, on demand for older ones."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.tally_plan import find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -23,12 +25,19 @@ from tallynet.protocol.messages.tallying import (
     TaskRequest,
     TaskResult,
 )
+from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.decision import Abort, Decision
+from tallynet.protocol.services.tallying.fragment_store import FragmentStore
+from tallynet.protocol.services.tallying.height_counts import HeightCounts
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSums, PendingTally
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
+from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkQueue
 from tallynet.tally.codec import VectorCodec
+from tallynet.tally.paged_tally import PagedTally
 
 # Without a limit, reading or repairing many tallies keeps each in memory for its whole lease.
 MAX_FINISHED_HEIGHT_COUNT = 3
@@ -39,11 +48,22 @@ class HeightState:
     epoch: Epoch
     codec: VectorCodec
     reconstruction: FragmentReconstruction
-    runner: TaskRunner
+    counts: HeightCounts
+    runners: dict[int | None, TaskRunner] = field(default_factory=dict)  # by batch checksum
+
+    @property
+    def runner(self) -> TaskRunner:
+        """That of the `Final`. Only the current height and a final one have it."""
+        return self.runners[None]
 
     @property
     def is_finished(self) -> bool:
-        return self.runner.is_finished and self.reconstruction.is_finished
+        are_tasks_finished = all(runner.is_finished for runner in self.runners.values())
+        return are_tasks_finished and self.reconstruction.is_finished
+
+    def handle_closed_set(self) -> None:
+        for runner in list(self.runners.values()):
+            runner.handle_closed_set()
 
 
 class HeightStates:
@@ -69,7 +89,12 @@ class HeightStates:
         self._labels = labels
         self._is_tally_lost = is_tally_lost
         self.connections = VoterConnections(environment, detector, history)
+        self._work = WorkQueue(environment.clock)
+        self._ledger_sums = LedgerSums(
+            environment, history, self._create_work_group, self._demand_batch_rows
+        )
         self._stores: dict[int, VoteStore] = {}
+        self._counts: dict[int, HeightCounts] = {}
         self._height_states: dict[int, HeightState] = {}
         self._expiries: dict[int, float] = {}
         # By (height, cell index): the ids of a lost closed set that its voters have sent so far.
@@ -84,16 +109,7 @@ class HeightStates:
             self._unload_finished_heights()
             epoch = history.load_epoch(height)
             self._discard_expired_ids()
-            self._stores[height] = VoteStore(
-                self._environment,
-                self._detector,
-                self._disk,
-                self._random,
-                history,
-                epoch,
-                self._collected_ids,
-                self.connections,
-            )
+            self._add_store(epoch, FragmentStore(self._disk, self._random, height))
         return self._stores[height]
 
     def get_state(self, height: int) -> HeightState | None:
@@ -105,16 +121,18 @@ class HeightStates:
             reconstruction = FragmentReconstruction(
                 self._environment, self._detector, self._tunnels, self._disk, store, codec
             )
-            runner = TaskRunner(
-                self._environment,
-                self._detector,
-                self._random,
-                store,
-                reconstruction,
-                codec,
-                partial(self._is_tally_lost, height),
-            )
-            self._height_states[height] = HeightState(store.epoch, codec, reconstruction, runner)
+            if height not in self._counts:
+                self._counts[height] = HeightCounts(
+                    self._environment.outbox,
+                    partial(self._create_work_group, store.epoch.round_number, height),
+                    store.fragment_store,
+                    codec,
+                    is_current=height == self._history.height,
+                )
+            state = HeightState(store.epoch, codec, reconstruction, self._counts[height])
+            self._height_states[height] = state
+            store.set_listener(state.handle_closed_set)
+            self._add_runner(state, None)
         return self._height_states[height]
 
     def load_stored_ids(self, height: int) -> dict[int, list[VoteId]]:
@@ -129,7 +147,11 @@ class HeightStates:
 
     def list_reported_losses(self) -> list[int]:
         """Return the heights at which a read of this peer waits for an input that is lost."""
-        return [h for h, state in self._height_states.items() if state.runner.has_lost_read]
+        return [
+            h
+            for h, state in self._height_states.items()
+            if any(runner.has_lost_read for runner in state.runners.values())
+        ]
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:
@@ -137,7 +159,25 @@ class HeightStates:
                 self._stored_ids[height] = _index_vote_ids(store)
             store.close()
             del self._expiries[height]
-        self._height_states.pop(height, None)
+        if (counts := self._counts.pop(height, None)) is not None:
+            counts.close()
+        if (state := self._height_states.pop(height, None)) is not None:
+            for runner in state.runners.values():
+                runner.close()
+
+    def end_height(self, decision: Decision) -> None:
+        """Keep what this peer has counted, which a sum or a fold needs next, and nothing else."""
+        height, outcome = decision.height, decision.outcome
+        store, counts = self._stores.get(height), self._counts.get(height)
+        is_released = isinstance(outcome, Abort) and outcome.batch is None
+        if store is None or counts is None or counts.is_empty or is_released:
+            self.unload_height(height)
+            return
+        del self._counts[height]
+        self.unload_height(height)
+        counts.end_height()
+        self._counts[height] = counts
+        self._add_store(store.epoch, store.fragment_store)
 
     def handle_message(self, sender: int, message: TallyMessage) -> None:
         height = message.subject_height
@@ -150,19 +190,85 @@ class HeightStates:
                 self.get_store(height).handle_closed_set_reply(sender, message)
             case FragmentsRequest():
                 self.get_store(height).handle_fragments_request(sender, message)
+            case TaskRequest() | TaskResult() | TaskRefusal():
+                if (runner := self._get_runner(height, message.batch_checksum)) is not None:
+                    _dispatch_to_runner(runner, sender, message)
             case _ if (height_state := self.get_state(height)) is not None:
-                _dispatch_to_state(height_state, sender, message)
+                _dispatch_to_reconstruction(height_state.reconstruction, sender, message)
 
     def check_timeouts(self) -> None:
+        self._work.check_timeouts()
+        self._ledger_sums.check_timeouts()
         for height, store in list(self._stores.items()):
+            if height not in self._stores:  # the demand for another height has displaced it
+                continue
             if height != self._history.height and self._clock.now > self._expiries[height]:
                 self.unload_height(height)
                 self._disk.request_sync()
                 continue
             store.check_timeouts()
             if (height_state := self._height_states.get(height)) is not None:
-                height_state.runner.check_timeouts()
+                for runner in list(height_state.runners.values()):
+                    runner.check_timeouts()
                 height_state.reconstruction.check_timeouts()
+
+    def _add_store(self, epoch: Epoch, fragments: FragmentStore) -> None:
+        self._expiries[epoch.height] = self._clock.now + self._timing.demand_lease_seconds
+        self._stores[epoch.height] = VoteStore(
+            self._environment,
+            self._detector,
+            self._disk,
+            self._history,
+            epoch,
+            self._collected_ids,
+            self.connections,
+            fragments,
+        )
+
+    def _get_runner(self, height: int, batch_checksum: int | None) -> TaskRunner | None:
+        if (state := self.get_state(height)) is None:
+            return None
+        if batch_checksum not in state.runners:
+            self._add_runner(state, batch_checksum)
+        return state.runners.get(batch_checksum)
+
+    def _add_runner(self, state: HeightState, batch_checksum: int | None) -> None:
+        """Do nothing if the chain has no such tasks."""
+        if (plan := find_tally_plan(self._history, state.epoch, batch_checksum)) is not None:
+            height = state.epoch.height
+            state.runners[batch_checksum] = TaskRunner(
+                self._environment,
+                self._detector,
+                self._random,
+                plan,
+                self._stores[height],
+                state.counts,
+                state.reconstruction,
+                state.codec,
+                self._ledger_sums.demand_tally,
+                partial(self._is_tally_lost, height),
+            )
+
+    def _demand_batch_rows(
+        self, batch: Batch, start: int, stop: int, unreachable: PeerSet
+    ) -> PagedTally | PendingTally:
+        runner = self._get_runner(batch.height, batch.checksum)
+        if runner is None:
+            return PendingTally()
+        return runner.demand_batch_rows(start, stop, unreachable)
+
+    def _create_work_group(self, round_number: int, height: int | None = None) -> WorkGroup:
+        """The round waits for its current height and, once that is closing, for earlier ones."""
+
+        def is_urgent() -> bool:
+            current = self._history.epoch
+            if height == current.height or round_number != current.round_number:
+                return height == current.height
+            cell = current.layout.get_cell(self._environment.identity.index)
+            store = self._stores.get(current.height)
+            return bool(cell and store and store.get_closed_set(cell.index) is not None)
+
+        return WorkGroup(self._work, is_urgent)
 
     def _discard_expired_ids(self) -> None:
         history = self._history
@@ -193,17 +299,23 @@ def _index_vote_ids(store: VoteStore) -> dict[int, list[VoteId]]:
     return ids_by_voter
 
 
-def _dispatch_to_state(height_state: HeightState, sender: int, message: TallyMessage) -> None:
+def _dispatch_to_runner(runner: TaskRunner, sender: int, message: TallyMessage) -> None:
     match message:
         case TaskResult():
-            height_state.runner.handle_result(sender, message)
+            runner.handle_result(sender, message)
         case TaskRefusal():
-            height_state.runner.handle_refusal(sender, message)
+            runner.handle_refusal(sender, message)
         case TaskRequest():
-            height_state.runner.handle_request(sender, message)
+            runner.handle_request(sender, message)
+
+
+def _dispatch_to_reconstruction(
+    reconstruction: FragmentReconstruction, sender: int, message: TallyMessage
+) -> None:
+    match message:
         case RestoreRequest():
-            height_state.reconstruction.handle_restore_request(sender, message)
+            reconstruction.handle_restore_request(sender, message)
         case FragmentsReply(is_restored=True):
-            height_state.reconstruction.handle_restore_reply(sender, message)
+            reconstruction.handle_restore_reply(sender, message)
         case FragmentsReply():
-            height_state.reconstruction.handle_fragments_reply(sender, message)
+            reconstruction.handle_fragments_reply(sender, message)

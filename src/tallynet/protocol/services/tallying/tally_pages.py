@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.services.tallying.task_output import Output
-from tallynet.tally.histogram import concatenate_tallies
+from tallynet.tally.paged_tally import PagedTally
 
 # An entry takes about 2 bytes, and at most 20. A longer row is a page of its own.
 MAX_PAGE_ENTRY_COUNT = 2**18
@@ -18,10 +18,8 @@ def select_page(output: Output, edge: Edge, row_offset: int) -> Output:
     """Return the page of `edge` that follows its first `row_offset` rows."""
     if (tally := output.tally) is None:
         return output
-    start = edge.start + row_offset
-    entry_limit = tally.row_offsets[start - tally.start] + MAX_PAGE_ENTRY_COUNT
-    stop = tally.start + int(tally.row_offsets.searchsorted(entry_limit, side="right")) - 1
-    return replace(output, tally=tally.select_rows(start, min(max(stop, start + 1), edge.stop)))
+    rows = tally.select_rows(edge.start + row_offset, edge.stop)
+    return replace(output, tally=PagedTally((next(rows.iterate_pages(MAX_PAGE_ENTRY_COUNT)),)))
 
 
 class PageBuffer:
@@ -44,4 +42,4 @@ class PageBuffer:
         if page.tally.stop < self._edge.stop:
             return None
         tallies = [item.tally for item in self._pages if item.tally is not None]
-        return page if len(tallies) == 1 else replace(page, tally=concatenate_tallies(tallies))
+        return page if len(tallies) == 1 else replace(page, tally=PagedTally.from_parts(tallies))

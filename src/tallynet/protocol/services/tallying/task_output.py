@@ -9,15 +9,16 @@ from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKi
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import hash_digests
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.tally.accumulator import Accumulator, sum_tallies
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.histogram import Tally, concatenate_tallies, merge_tallies
 from tallynet.tally.labels import (
     Labels,
     concatenate_labels,
     decode_labels,
-    elect_labels,
     encode_labels,
 )
+from tallynet.tally.paged_tally import PagedTally
+from tallynet.tally.steps import Steps
 from tallynet.tally.tally_codec import decode_tally, encode_tally
 from tallynet.tally.vector import DecodeError
 
@@ -27,8 +28,10 @@ class Output:
     """A partial tally or, from LABEL and GATHER tasks, the digest of a tally and its labels."""
 
     voter_count: int
-    closed_set_checksum: int  # names the closed sets whose votes it counts
-    tally: Tally | None = None
+    # Names the closed sets of the task's height whose votes it counts. The height itself
+    # determines those that a SUM task adds.
+    closed_set_checksum: int
+    tally: PagedTally | None = None
     labels: Labels | None = None
     digest: bytes = b""
 
@@ -40,52 +43,79 @@ class Output:
 
 def combine_inputs(
     kind: TaskKind, inputs: Sequence[Output], settings: Settings, is_decided: bool
-) -> Output | None:
-    """Run a task of `kind`. Once the height `is_decided`, only the digests of tallies are needed.
-
-    Return None if ranges that must cover the same votes do not. That takes faults beyond the
-    bounds of docs/guarantees.md, and the only safe reaction is to produce nothing.
-    """
+) -> Steps[Output | None]:
+    """Run a MERGE, LABEL or GATHER task. Once the height `is_decided`, it computes no labels."""
     tallies = [item.tally for item in inputs if item.tally is not None]
     if kind is TaskKind.MERGE:
-        merged = merge_tallies(tallies)
-        checksum = combine_checksums(item.closed_set_checksum for item in inputs)
-        return Output(merged.voter_count, checksum, merged)
-    if len({(item.voter_count, item.closed_set_checksum) for item in inputs}) > 1:
+        accumulator = Accumulator(tallies[0].start, tallies[0].stop)
+        for tally, item in zip(tallies, inputs, strict=True):
+            yield from accumulator.add_tally(tally, item.closed_set_checksum)
+        merged = yield from accumulator.compute_total()
+        return Output(merged.voter_count, combine_checksums([accumulator.checksum]), merged)
+    if (first := _find_common_votes(inputs)) is None:
         return None
-    first = Output(inputs[0].voter_count, inputs[0].closed_set_checksum)
     if kind is TaskKind.LABEL:
         rule = (settings.first_averaged_probe, settings.minimum_label_votes)
-        labels = None if is_decided else elect_labels(tallies[0], *rule)
-        return replace(first, labels=labels, digest=tallies[0].compute_digest())
+        labels = None if is_decided else (yield from tallies[0].elect_labels(*rule))
+        return replace(first, labels=labels, digest=(yield from tallies[0].compute_digest()))
     parts = [item.labels for item in inputs if item.labels is not None]
     labels = concatenate_labels(parts) if len(parts) == len(inputs) else None
     return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))
 
 
+def join_tallies(inputs: Sequence[Output]) -> Output | None:
+    """Return the tally of the adjacent ranges of `inputs`."""
+    if (first := _find_common_votes(inputs)) is None:
+        return None
+    tallies = [item.tally for item in inputs if item.tally is not None]
+    return replace(first, tally=PagedTally.from_parts(tallies))
+
+
+def add_ledger_tally(inputs: Sequence[Output], ledger_tally: PagedTally) -> Steps[Output | None]:
+    """Run a SUM task."""
+    if (output := join_tallies(inputs)) is None or output.tally is None:
+        return None
+    total = yield from sum_tallies([ledger_tally, output.tally])
+    return Output(total.voter_count, output.closed_set_checksum, total)
+
+
 def assemble_read(
     graph: TaskGraph, outputs: Mapping[Edge, Output], settings: Settings
-) -> Output | None:
+) -> Steps[Output | None]:
     """Return the rows in the `outputs` of `list_read_edges`, with the digest of the whole tally."""
 
-    def run_task(task: Task) -> Output | None:
-        results = [outputs.get(edge) or run_task(edge.task) for edge in graph.list_inputs(task)]
-        if len(inputs := [item for item in results if item is not None]) < len(results):
-            return None
-        return combine_inputs(graph.get_kind(task), inputs, settings, is_decided=True)
+    def run_task(task: Task) -> Steps[Output | None]:
+        inputs = []
+        for edge in graph.list_inputs(task):
+            if (item := outputs.get(edge) or (yield from run_task(edge.task))) is None:
+                return None
+            inputs.append(item)
+        return (yield from combine_inputs(graph.get_kind(task), inputs, settings, is_decided=True))
 
-    if (root := run_task(graph.root)) is None:
+    if (root := (yield from run_task(graph.root))) is None:
         return None
     tallies = [item.tally for item in outputs.values() if item.tally is not None]
-    return replace(root, tally=concatenate_tallies(tallies))
+    return replace(root, tally=PagedTally.from_parts(tallies))
+
+
+def _find_common_votes(inputs: Sequence[Output]) -> Output | None:
+    """Return None if ranges that must cover the same votes do not.
+
+    That takes faults beyond the bounds of docs/guarantees.md, and the only safe reaction is to
+    produce nothing.
+    """
+    if len({(item.voter_count, item.closed_set_checksum) for item in inputs}) > 1:
+        return None
+    return Output(inputs[0].voter_count, inputs[0].closed_set_checksum)
 
 
 def encode_output(
     output: Output, edge: Edge, heights: tuple[int, int], codec: VectorCodec
 ) -> TaskResult:
+    """A tally in `output` must be one page; see tally_pages.py."""
     page = None
     if (tally := output.tally) is not None:
-        payload = encode_tally(tally, codec)
+        payload = encode_tally(tally.join_pages(), codec)
         if (tally.start, tally.stop) != (edge.start, edge.stop):
             page = (tally.start, tally.stop)
     else:
@@ -112,4 +142,4 @@ def decode_output(
         tally = decode_tally(result.payload, start, stop, result.voter_count, codec)
     except DecodeError as error:
         raise RemoteProtocolError(f"invalid output of {result.edge}: {error}") from error
-    return replace(output, tally=tally)
+    return replace(output, tally=PagedTally.from_tally(tally))

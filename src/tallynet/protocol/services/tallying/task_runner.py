@@ -11,12 +11,16 @@ tasks go on.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
@@ -24,29 +28,37 @@ from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest, TaskResult
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
-from tallynet.protocol.records.cell_log import Admissions, VoteId, compute_closed_set_checksum
+from tallynet.protocol.records.cell_log import (
+    Admissions,
+    combine_checksums,
+    compute_closed_set_checksum,
+)
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying.height_counts import HeightCounts
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSource, PendingTally
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.tally_pages import PageBuffer, select_page
 from tallynet.protocol.services.tallying.task_output import (
     Output,
+    add_ledger_tally,
     assemble_read,
     combine_inputs,
     decode_output,
     encode_output,
+    join_tallies,
 )
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.histogram import Tally, merge_tallies
-from tallynet.tally.vector import DecodeError
+from tallynet.tally.histogram import Tally
+from tallynet.tally.paged_tally import PagedTally
+from tallynet.tally.steps import CODEC_NANOSECONDS, Steps
 
 # With more consumers for each count, as above 9 cells, the pings that probe them in advance delay
 # every round. A lost one is then found by the requests. See journal/decisions/scale-real.md.
 MAX_PROBED_CONSUMER_COUNT = 3
 MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
-
-_Vote = tuple[int, VoteId]  # with its voter
 
 
 class _Subscription(NamedTuple):
@@ -56,7 +68,7 @@ class _Subscription(NamedTuple):
 
 @dataclass(eq=False)
 class _Job:
-    task: Task | None  # None for a client's read
+    task: Task | None  # None for a read: of a client, or of a batch for a SUM task
     inputs: dict[Edge, Output | None]
     retries: Retries
     job_id: int
@@ -72,9 +84,9 @@ class _Job:
     loss_expiries: dict[Edge, float] = field(default_factory=dict)  # of the reports of a loss
     subscribers: dict[tuple[int, Edge], _Subscription] = field(default_factory=dict)
     transfers: set[tuple[int, Edge]] = field(default_factory=set)  # whose last page is unsent
-    missing_votes: list[_Vote] | None = None  # of a COUNT task, once the cell closed
-    counted_votes: set[_Vote] = field(default_factory=set)  # of a COUNT task
-    tally: Tally | None = None  # of `counted_votes`
+    is_started: bool = False  # whether it has all inputs or, for a COUNT task, the closed set
+    ledger_tally: PagedTally | None = None  # the further input of a SUM task
+    silent_sources: PeerSet | None = None  # in the last check, of an input without an executor
 
 
 class TaskRunner:
@@ -83,9 +95,12 @@ class TaskRunner:
         environment: Environment,
         detector: FailureDetector,
         random: Random,
+        plan: TallyPlan,
         store: VoteStore,
+        counts: HeightCounts,
         reconstruction: FragmentReconstruction,
         codec: VectorCodec,
+        demand_ledger_tally: LedgerSource,
         is_tally_lost: Callable[[], bool],
     ) -> None:
         self._environment = environment
@@ -97,27 +112,31 @@ class TaskRunner:
         self._detector = detector
         self._random = random
         self._epoch = store.epoch
-        self._graph = store.epoch.graph
+        self._plan = plan
+        self._graph = plan.graph
+        self._counts = counts
+        self._work = counts.create_work_group()
+        self._demand_ledger_tally = demand_ledger_tally
         self._store = store
         self._reconstruction = reconstruction
         self._codec = codec
         self._is_tally_lost = is_tally_lost
         self._jobs: dict[Task | range, _Job] = {}
-        self._counting_jobs: list[_Job] = []
+        self._counters: dict[_Job, SliceCounter] = {}  # of the unfinished COUNT tasks
         self._waiting_jobs: dict[Edge, list[_Job]] = {}
         self._buffers: dict[Edge, PageBuffer] = {}  # of the inputs that have begun to arrive
         self._retries = detector.create_retries()
+        self._queued_pages: set[tuple[int, Edge, _Subscription]] = set()  # with their receivers
         self._closing_time = -math.inf
-        self._is_current = self._epoch.height == self._store.current_height
+        self._is_current = plan.is_current
         cell = self._epoch.layout.get_cell(self._index)
         if self._is_current and cell and self._index in cell.holders[: cell.slice_count]:
             self._get_job(Task(0, cell.index, cell.holders.index(self._index)))
-        store.set_listener(self._resume_counting)
 
     @property
     def is_finished(self) -> bool:
         """Whether each task has sent its whole output, and each read has been returned."""
-        return all(
+        return not self._work.pending and all(
             job.is_returned if job.task is None else job.output is not None and not job.transfers
             for job in self._jobs.values()
         )
@@ -125,6 +144,9 @@ class TaskRunner:
     @property
     def has_lost_read(self) -> bool:
         return any(job.task is None and self._has_lost_input(job) for job in self._jobs.values())
+
+    def close(self) -> None:
+        self._work.cancel_steps()
 
     def get_output(self, task: Task) -> Output | None:
         job = self._jobs.get(task)
@@ -141,8 +163,12 @@ class TaskRunner:
 
     def prepare_counting(self) -> None:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
-        for job in self._counting_jobs:
-            self._count_votes(job, self._store.fragments)
+        for counter in list(self._counters.values()):
+            counter.count_backlog()
+
+    def handle_closed_set(self) -> None:
+        for job in list(self._counters):
+            self._count_closed_set(job)
 
     def probe_consumers(self, closing_time: float) -> None:
         """Push each output to a substitute too, if its consumer is silent since `closing_time`."""
@@ -168,7 +194,25 @@ class TaskRunner:
             job.output = None
         tally = None if job.output is None else job.output.tally
         job.is_returned = tally is not None
-        return None if tally is None else tally.select_rows(start, stop)
+        return None if tally is None else tally.select_rows(start, stop).join_pages()
+
+    def demand_batch_rows(
+        self, start: int, stop: int, unreachable: PeerSet
+    ) -> PagedTally | PendingTally:
+        """Return rows of the tally of the plan's batch, once. Until then, demand them."""
+        batch, rows = self._plan.batch, range(start, stop)
+        assert batch is not None
+        job = self._jobs.get(rows) or self._add_job(rows, self._graph.list_tally_edges(start, stop))
+        self._demand_job(job, unreachable)
+        if (output := job.output) is None or output.tally is None:
+            return PendingTally(job.silent_sources)
+        checksum = combine_checksums(batch.closed_set_checksums[i] for i in batch.nonempty_cells)
+        if (output.voter_count, output.closed_set_checksum) != (len(batch.voters), checksum):
+            self._outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
+            job.output = None
+            return PendingTally()
+        self._remove_job(rows)
+        return output.tally
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
         edge, row_offset = request.edge, request.row_offset
@@ -182,7 +226,7 @@ class TaskRunner:
         self._publish_output(job)
 
     def handle_result(self, sender: int, result: TaskResult) -> None:
-        if result.voter_count > (limit := len(self._epoch.registry.members)):
+        if result.voter_count > (limit := self._plan.max_voter_count):
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; expected 0 to {limit}")
         if not (jobs := self._find_waiting_jobs(edge := result.edge)):
             return
@@ -212,7 +256,7 @@ class TaskRunner:
         for key, job in list(self._jobs.items()):
             if now < job.demand_expiry:
                 self._request_inputs(job)
-            elif job.task is None:
+            elif job.task is None and key in self._jobs:
                 self._remove_job(key)
 
     def _get_job(self, task: Task) -> _Job:
@@ -235,13 +279,18 @@ class TaskRunner:
         job = self._jobs[key] = _Job(
             task, dict.fromkeys(inputs), self._detector.create_retries(), job_id
         )
+        if task in self._counts.tallies and self._plan.is_final:
+            job.inputs, job.output = {}, self._counts.tallies[task]
+            return job
         for edge in inputs:
             self._waiting_jobs.setdefault(edge, []).append(job)
         if task is not None and self._get_owner(task) != self._index:
             self._outbox.count_mark(Mark.TASK_SUBSTITUTED)
-        if not inputs:
-            self._counting_jobs.append(job)
-            self._resume_counting()
+        if task is not None and self._graph.get_kind(task) is TaskKind.COUNT:
+            batch, cell = self._plan.batch, self._epoch.layout.cells[task.group]
+            checksum = batch.checksum if batch is not None and batch.is_recovered else None
+            self._counters[job] = self._counts.get_counter(cell, task.part, checksum)
+            self._count_closed_set(job)
         return job
 
     def _remove_job(self, key: Task | range) -> None:
@@ -253,7 +302,7 @@ class TaskRunner:
                     self._buffers.pop(edge, None)
 
     def _get_owner(self, task: Task) -> int:
-        return next(self._graph.iterate_executors(task, self._epoch.height))
+        return next(self._plan.iterate_executors(task))
 
     def _demand_job(self, job: _Job, unreachable: PeerSet) -> None:
         job.demand_start = min(job.demand_start, self._clock.now)
@@ -266,19 +315,22 @@ class TaskRunner:
         if job.output is not None or not self._clock.check_deadline(job.demand_start):
             return
         self._clock.schedule_tick()
-        if job in self._counting_jobs:
+        job.silent_sources = None
+        if (counter := self._counters.get(job)) is not None:
             assert job.task is not None
             if not job.is_substitute_allowed and self._get_owner(job.task) != self._index:
                 return
             cell = self._epoch.layout.cells[job.task.group]
-            self._store.fetch_closed_set(cell)
-            self._refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
-            for voter, vote_id in job.missing_votes or ():
-                if self._store.get_fragment(voter, vote_id, job.task.part) is None:
-                    silent_sources = self._reconstruction.request_fragment(
-                        voter, vote_id, job.task.part, job.unreachable
-                    )
-                    self._refuse_if_inconclusive(job, silent_sources)
+            if not job.is_started:
+                self._store.fetch_closed_set(cell)
+                self._refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
+            for voter, vote_id in list(counter.missing_votes):
+                silent_sources = self._reconstruction.request_fragment(
+                    voter, vote_id, job.task.part, job.unreachable
+                )
+                self._refuse_if_inconclusive(job, silent_sources)
+        else:
+            self._start_if_ready(job)
         for edge, output in job.inputs.items():
             if output is None:
                 self._request_input(job, edge)
@@ -307,15 +359,17 @@ class TaskRunner:
             if job.retries.should_transmit((TaskRefusal, peer, edge, is_lost), peer):
                 self._outbox.count_mark(Mark.TASK_REFUSED)
                 heights = (self._store.current_height, self._epoch.height)
-                self._outbox.send_message(peer, TaskRefusal(*heights, edge, is_lost))
+                refusal = TaskRefusal(*heights, edge, is_lost, self._plan.batch_checksum)
+                self._outbox.send_message(peer, refusal)
 
     def _handle_exhausted_executors(self, job: _Job, edge: Edge, refusers: PeerSet) -> None:
         """A refusal is not passed on: each task above would try all of its executors in turn."""
-        executors = PeerSet.from_indices(self._store.custody.iterate_executors(edge.task))
+        executors = PeerSet.from_indices(self._plan.iterate_executors(edge.task))
         if self._graph.get_kind(edge.task) is TaskKind.COUNT and not refusers:
             self._store.report_loss(self._epoch.layout.cells[edge.task.group], executors)
             self._store.request_successors(executors)
-        self._refuse_if_inconclusive(job, executors - refusers)
+        job.silent_sources = executors - refusers
+        self._refuse_if_inconclusive(job, job.silent_sources)
         if refusers:
             job.refusals[edge].handle_exhaustion()
 
@@ -323,7 +377,7 @@ class TaskRunner:
         key = (edge, self._store.current_height)  # a decision can change the candidates
         if job.is_substitute_allowed:
             refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
-            candidates = self._store.custody.iterate_executors(edge.task)
+            candidates = self._plan.iterate_executors(edge.task)
             current = job.executors.get(key)
             executor = self._store.select_source(
                 (peer for peer in candidates if peer not in refusers),
@@ -359,75 +413,41 @@ class TaskRunner:
                 job.is_substitute_allowed,
                 job.permission,
                 row_offset,
+                self._plan.batch_checksum,
             )
             self._outbox.send_message(executor, request)
 
-    def _resume_counting(self) -> None:
-        """Run each COUNT task whose closed set and slices are here."""
-        for job in list(self._counting_jobs):
-            assert job.task is not None
-            closed_set, fragment_index = self._store.get_closed_set(job.task.group), job.task.part
-            if closed_set is None:
-                continue
-            if job.missing_votes is None:
-                job.missing_votes = list(closed_set.items())
-                # A vote is admitted before its last fragments arrive, so those get some time.
-                delay = self._timing.pull_delay_seconds
-                if self._store.allows_hedges:
-                    delay = self._detector.hedge_timeout_seconds
-                job.demand_start = min(job.demand_start, self._clock.now + delay)
-                job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
-                is_demanded = self._clock.now >= job.demand_start
-                self._clock.schedule_check(self._clock.now if is_demanded else job.demand_start)
-            while job.missing_votes and (
-                self._store.get_fragment(*job.missing_votes[-1], fragment_index) is not None
-            ):
-                job.missing_votes.pop()
-            if not job.missing_votes:
-                self._finish_counting(job, closed_set)
+    def _count_closed_set(self, job: _Job) -> None:
+        """Start a COUNT task, if its closed set is here."""
+        assert job.task is not None
+        if job.is_started or (closed_set := self._get_closed_set(job.task.group)) is None:
+            return
+        job.is_started = True
+        # A vote is admitted before its last fragments arrive, so those get some time.
+        delay = self._timing.pull_delay_seconds
+        if self._store.allows_hedges:
+            delay = self._detector.hedge_timeout_seconds
+        job.demand_start = min(job.demand_start, self._clock.now + delay)
+        job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
+        self._clock.schedule_check(job.demand_start)
+        self._counters[job].count_closed_set(closed_set, partial(self._handle_count, job))
 
-    def _finish_counting(self, job: _Job, closed_set: Admissions) -> None:
-        tally = self._count_votes(job, closed_set.items())
-        job.missing_votes = [vote for vote in closed_set.items() if vote not in job.counted_votes]
-        if job.missing_votes:  # their slices were corrupt, and are restored like lost ones
+    def _get_closed_set(self, cell_index: int) -> Admissions | None:
+        if (batch := self._plan.batch) is None or not batch.is_recovered:
+            return self._store.get_closed_set(cell_index)
+        voters = self._epoch.layout.cells[cell_index].voters
+        return {voter: vote_id for voter, vote_id in batch.vote_ids.items() if voter in voters}
+
+    def _handle_count(self, job: _Job) -> None:
+        counter = self._counters[job]
+        if counter.tally is None:  # a slice is corrupt, and is restored like a lost one
             job.demand_start = min(job.demand_start, self._clock.now)
             self._clock.schedule_check(self._clock.now)
-        else:
-            self._counting_jobs.remove(job)
-            checksum = compute_closed_set_checksum(closed_set)
-            self._finish_job(job, Output(len(closed_set), checksum, tally))
-
-    def _count_votes(self, job: _Job, votes: Iterable[_Vote]) -> Tally:
-        """Return the tally of those `votes` whose slices are here, reusing the last call's."""
-        assert job.task is not None
-        slices = {
-            vote: payload
-            for vote in votes
-            if (payload := self._store.get_fragment(*vote, job.task.part)) is not None
-        }
-        if not job.counted_votes <= slices.keys():
-            job.counted_votes, job.tally = set(), None
-        uncounted = [item for item in slices.items() if item[0] not in job.counted_votes]
-        if uncounted or job.tally is None:
-            tally = self._count_slices(job, uncounted)
-            job.tally = tally if job.tally is None else merge_tallies([job.tally, tally])
-        return job.tally
-
-    def _count_slices(self, job: _Job, slices: list[tuple[_Vote, bytes]]) -> Tally:
-        """Return the tally of those `slices` that can be decoded, and discard the others."""
-        assert job.task is not None
-        payloads = [payload for _, payload in slices]
-        try:
-            tally = self._codec.count_slices(payloads, *self._graph.get_range(job.task))
-        except DecodeError:
-            if middle := len(slices) // 2:
-                halves = (slices[:middle], slices[middle:])
-                return merge_tallies([self._count_slices(job, half) for half in halves])
-            self._outbox.count_mark(Mark.SLICE_UNDECODABLE)
-            self._store.discard_fragment(*slices[0][0], job.task.part)
-            return self._count_slices(job, [])
-        job.counted_votes.update(vote for vote, _ in slices)
-        return tally
+            return
+        del self._counters[job]
+        assert counter.closed_set is not None
+        checksum = compute_closed_set_checksum(counter.closed_set)
+        self._finish_job(job, Output(counter.tally.voter_count, checksum, counter.tally))
 
     def _find_waiting_jobs(self, edge: Edge) -> list[_Job]:
         if self._is_current:  # a pushed input can arrive before its task has a job
@@ -440,23 +460,52 @@ class TaskRunner:
         self._buffers.pop(edge, None)
         for job in self._waiting_jobs.pop(edge, []):
             job.inputs[edge] = output
-            inputs = {key: item for key, item in job.inputs.items() if item is not None}
-            if len(inputs) == len(job.inputs):
-                job.inputs = {}
-                self._finish_job(job, self._run_task(job.task, inputs))
+            self._start_if_ready(job)
 
-    def _run_task(self, task: Task | None, inputs: dict[Edge, Output]) -> Output | None:
-        if task is None:
-            return assemble_read(self._graph, inputs, self._settings)
-        kind, is_decided = self._graph.get_kind(task), not self._is_current
-        return combine_inputs(kind, list(inputs.values()), self._settings, is_decided)
+    def _start_if_ready(self, job: _Job) -> None:
+        if job.is_started:
+            return
+        is_sum = job.task is not None and self._graph.get_kind(job.task) is TaskKind.SUM
+        if is_sum and not self._fetch_ledger_tally(job):
+            return
+        inputs = {edge: item for edge, item in job.inputs.items() if item is not None}
+        if len(inputs) == len(job.inputs):
+            job.is_started, job.inputs = True, {}
+            self._work.submit_steps(self._run_task(job, inputs))
+
+    def _fetch_ledger_tally(self, job: _Job) -> bool:
+        """Return whether the SUM task has it."""
+        assert job.task is not None and self._plan.ledger is not None
+        if job.ledger_tally is None:
+            start, stop = self._graph.get_range(job.task)
+            tally = self._demand_ledger_tally(self._plan.ledger, start, stop, job.unreachable)
+            if isinstance(tally, PendingTally):
+                self._refuse_if_inconclusive(job, tally.silent_sources)
+                return False
+            job.ledger_tally = tally
+        return True
+
+    def _run_task(self, job: _Job, inputs: dict[Edge, Output]) -> Steps[None]:
+        outputs, ledger_tally, job.ledger_tally = list(inputs.values()), job.ledger_tally, None
+        if ledger_tally is not None:
+            output = yield from add_ledger_tally(outputs, ledger_tally)
+        elif job.task is not None:
+            kind, is_decided = self._graph.get_kind(job.task), not self._is_current
+            output = yield from combine_inputs(kind, outputs, self._settings, is_decided)
+        elif self._plan.batch is None:
+            output = yield from assemble_read(self._graph, inputs, self._settings)
+        else:
+            output = join_tallies(outputs)
+        self._finish_job(job, output)
 
     def _finish_job(self, job: _Job, output: Output | None) -> None:
         job.output = output
-        if job.task is None:
+        if job.task is None and self._plan.batch is None:
             self._outbox.notify_progress()
-        elif job.task == self._graph.root:
-            self._clock.schedule_check(self._clock.now)  # for the proposer
+        elif job.task is None or job.task == self._graph.root:
+            self._clock.schedule_check(self._clock.now)  # for the SUM task, or the proposer
+        elif self._is_current and output is not None and output.tally is not None:
+            self._counts.tallies[job.task] = output
         self._push_output(job)
 
     def _push_output(self, job: _Job) -> None:
@@ -485,12 +534,25 @@ class TaskRunner:
                 if self._find_waiting_jobs(edge):
                     self._add_input(edge, job.output.select_edge(edge))
             # A request can cross the output in transit, so an early repeat is ignored.
-            elif self._retries.should_transmit(
+            elif (
+                peer,
+                edge,
+                subscription,
+            ) not in self._queued_pages and self._retries.should_transmit(
                 (peer, edge, subscription), peer, self._timing.transfer_timeout_seconds
             ):
-                page = select_page(job.output, edge, subscription.row_offset)
                 job.transfers.add((peer, edge))
-                if page.tally is None or page.tally.stop == edge.stop:
-                    job.transfers.remove((peer, edge))
-                heights = (self._store.current_height, self._epoch.height)
-                self._outbox.send_message(peer, encode_output(page, edge, heights, self._codec))
+                self._queued_pages.add((peer, edge, subscription))
+                self._work.submit_steps(self._send_page(job, job.output, peer, edge, subscription))
+
+    def _send_page(
+        self, job: _Job, output: Output, peer: int, edge: Edge, subscription: _Subscription
+    ) -> Steps[None]:
+        self._queued_pages.remove((peer, edge, subscription))
+        page = select_page(output, edge, subscription.row_offset)
+        if page.tally is None or page.tally.stop == edge.stop:
+            job.transfers.discard((peer, edge))
+        heights = (self._store.current_height, self._epoch.height)
+        result = encode_output(page, edge, heights, self._codec)
+        self._outbox.send_message(peer, replace(result, batch_checksum=self._plan.batch_checksum))
+        yield 0 if page.tally is None else CODEC_NANOSECONDS * page.tally.entry_count

@@ -1,9 +1,7 @@
 """What this peer stores of one attempt's votes: fragments and closed sets."""
 
 import itertools
-from collections.abc import Callable, Iterable, Iterator
-from functools import cached_property
-from random import Random
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.custody import Custody
@@ -36,6 +34,7 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.services.tallying.fragment_store import FragmentStore, Location, VoteKey
 from tallynet.protocol.services.tallying.vote_id_collector import VoteIdCollector
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
 
@@ -49,11 +48,11 @@ class VoteStore:
         environment: Environment,
         detector: FailureDetector,
         disk: Disk,
-        random: Random,
         history: History,
         epoch: Epoch,
         collected_ids: dict[tuple[int, int], Admissions],
         connections: VoterConnections,
+        fragment_store: FragmentStore,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -61,12 +60,11 @@ class VoteStore:
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
-        self._random = random
+        self.fragment_store = fragment_store
         self.epoch = epoch
         self.custody = Custody(history, epoch)
         self._on_change: Callable[[], None] = lambda: None
         self._history = history
-        self._unsaved: list[Fragment] = []
         self._closed_sets: dict[int, Admissions | None] = {}  # None: the disk has none
         self._fetches = Fetches()
         self._connections = connections
@@ -90,17 +88,13 @@ class VoteStore:
         first_round = self._history.first_retained_round
         return self.custody.is_final and self.epoch.round_number >= first_round
 
-    @cached_property
-    def fragments(self) -> dict[tuple[int, VoteId], dict[int, bytes]]:
-        """The data by (voter, vote id), then by fragment index."""
-        fragments: dict[tuple[int, VoteId], dict[int, bytes]] = {}
-        for _, row in sorted(self._disk.read_rows(Table.FRAGMENT, self.epoch.height).items()):
-            for voter, vote_id, fragment_index, data in decode_value(row, list[Fragment]):
-                fragments.setdefault((voter, vote_id), {}).setdefault(fragment_index, data)
-        return fragments
+    @property
+    def fragments(self) -> Mapping[VoteKey, Mapping[int, Location]]:
+        """The stored ones, by vote and then by fragment index."""
+        return self.fragment_store.locations
 
     def set_listener(self, on_change: Callable[[], None]) -> None:
-        """Call `on_change` after each addition of fragments or of a closed set."""
+        """Call `on_change` after each addition of a closed set."""
         self._on_change = on_change
 
     def close(self) -> None:
@@ -108,15 +102,16 @@ class VoteStore:
         self._on_change = lambda: None  # breaks a reference cycle, which frees memory at once
 
     def get_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bytes | None:
-        data_by_index = self.fragments.get((voter, vote_id))
-        return None if data_by_index is None else data_by_index.get(fragment_index)
+        return self.fragment_store.read_fragment((voter, vote_id), fragment_index)
+
+    def has_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bool:
+        return fragment_index in self.fragments.get((voter, vote_id), ())
 
     @property
     def allows_hedges(self) -> bool:
         """Whether a round waits for these votes, and they are small enough to be fetched twice."""
-        fragment_bytes = self.estimate_fragment_bytes()
-        is_current = self.epoch.height == self._history.height
-        return is_current and is_replicated(fragment_bytes, self.epoch.layout.slice_count)
+        is_current, layout = self.epoch.height == self._history.height, self.epoch.layout
+        return is_current and is_replicated(self.estimate_fragment_bytes(), layout.slice_count)
 
     def select_source(
         self, candidates: Iterable[int], current: int | None, wait_start: float, absent: PeerSet
@@ -139,10 +134,8 @@ class VoteStore:
 
     def estimate_fragment_bytes(self, vote: tuple[int, VoteId] | None = None) -> int:
         """Return the size of a stored fragment of the vote, else of another vote, else 0."""
-        data_by_index = (vote and self.fragments.get(vote)) or next(
-            iter(self.fragments.values()), {}
-        )
-        return len(next(iter(data_by_index.values()), b""))
+        locations = (vote and self.fragments.get(vote)) or next(iter(self.fragments.values()), {})
+        return next((location.byte_count for location in locations.values()), 0)
 
     def add_fragments(self, fragments: list[Fragment]) -> None:
         """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
@@ -151,29 +144,10 @@ class VoteStore:
             if cell is None or voter not in cell.voters:
                 cell = self.get_voter_cell(voter)
             self.custody.check_fragment_index(cell, fragment_index)
-        for fragment in fragments:
-            data_by_index = self.fragments.setdefault(fragment[:2], {})
-            if fragment.fragment_index not in data_by_index:
-                data_by_index[fragment.fragment_index] = fragment.data
-                self._unsaved.append(fragment)
-        self._on_change()
-
-    def discard_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> None:
-        """Make room for another copy of a corrupt fragment, also on the disk."""
-        del self.fragments[voter, vote_id][fragment_index]
-        key, height = (voter, vote_id, fragment_index), self.epoch.height
-        self._unsaved = [item for item in self._unsaved if item[:3] != key]
-        for name, row in self._disk.read_rows(Table.FRAGMENT, height).items():
-            stored = decode_value(row, list[Fragment])
-            if len(kept := [item for item in stored if item[:3] != key]) < len(stored):
-                self._disk.write_row(Key(Table.FRAGMENT, height, name), encode_value(kept))
+        self.fragment_store.add_fragments(fragments)
 
     def save_fragments(self) -> None:
-        """Write the new fragments as one row."""
-        if self._unsaved:
-            key = Key(Table.FRAGMENT, self.epoch.height, self._random.randbytes(8))
-            self._disk.write_row(key, encode_value(self._unsaved))
-            self._unsaved = []
+        self.fragment_store.save_fragments()
 
     def request_connections(self, cell: Cell, voters: PeerSet) -> None:
         self._connections.request_connections(self.epoch, cell, voters)
@@ -316,7 +290,7 @@ class VoteStore:
 
     def handle_fragments_request(self, sender: int, request: FragmentsRequest) -> None:
         voter, vote_id = request.voter, request.vote_id
-        stored = self.fragments.get((voter, vote_id), {})
+        stored = self.fragment_store.read_fragments((voter, vote_id))
         fragments = [Fragment(voter, vote_id, *item) for item in stored.items()]
         if sum(map(len, stored.values())) > MAX_REDUNDANT_REPLY_BYTES:
             fragments = sorted(fragments)[: self.get_voter_cell(voter).slice_count]

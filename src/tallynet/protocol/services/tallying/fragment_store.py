@@ -1,0 +1,121 @@
+"""The fragments of one height. Memory holds their index, and the data of a few rows."""
+
+from collections.abc import Callable, Iterable, Mapping
+from random import Random
+from typing import NamedTuple
+
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.serialization import decode_value, encode_value
+from tallynet.tally.steps import Steps, run_steps
+
+MAX_CACHED_BYTES = 2**23  # of the rows that were used last; the last one is kept at any size
+READ_NANOSECONDS_PER_BYTE = 2
+
+VoteKey = tuple[int, VoteId]  # with its voter
+_Row = dict[tuple[int, VoteId, int], bytes]  # by (voter, vote id, fragment index)
+
+
+class Location(NamedTuple):
+    row_name: bytes | None  # None until it is saved
+    byte_count: int
+
+
+class FragmentStore:
+    def __init__(self, disk: Disk, random: Random, height: int) -> None:
+        self._disk = disk
+        self._random = random
+        self._height = height
+        self._locations: dict[VoteKey, dict[int, Location]] = {}
+        self._unindexed_names: list[bytes] | None = None  # None until they are listed
+        self._unsaved: _Row = {}
+        self._cached_rows: dict[bytes, _Row] = {}  # by name, least recently used first
+        self._cached_bytes = 0
+        self._on_addition: Callable[[list[VoteKey]], None] = lambda _: None
+
+    @property
+    def locations(self) -> Mapping[VoteKey, Mapping[int, Location]]:
+        """By vote, in the order of the rows, then by fragment index."""
+        if self._unindexed_names != []:
+            run_steps(self.index_rows())
+        return self._locations
+
+    def set_listener(self, on_addition: Callable[[list[VoteKey]], None]) -> None:
+        self._on_addition = on_addition
+
+    def index_rows(self) -> Steps[None]:
+        """Read the rows from the disk, which `locations` otherwise does without interruption."""
+        if self._unindexed_names is None:
+            names = self._disk.list_names(Table.FRAGMENT, self._height)
+            self._unindexed_names = sorted(names, reverse=True)
+        while self._unindexed_names:
+            row = self._load_row(name := self._unindexed_names.pop())
+            for (voter, vote_id, fragment_index), data in row.items():
+                locations = self._locations.setdefault((voter, vote_id), {})
+                locations.setdefault(fragment_index, Location(name, len(data)))
+            yield READ_NANOSECONDS_PER_BYTE * _count_bytes(row)
+
+    def read_fragment(self, vote: VoteKey, fragment_index: int) -> bytes | None:
+        if (location := self.locations.get(vote, {}).get(fragment_index)) is None:
+            return None
+        row = self._unsaved if location.row_name is None else self._load_row(location.row_name)
+        if (data := row.get((*vote, fragment_index))) is None:  # a decision has deleted the row
+            del self._locations[vote][fragment_index]
+        return data
+
+    def read_fragments(self, vote: VoteKey) -> dict[int, bytes]:
+        indices = list(self.locations.get(vote, ()))
+        return {i: data for i in indices if (data := self.read_fragment(vote, i)) is not None}
+
+    def add_fragments(self, fragments: Iterable[Fragment]) -> None:
+        """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
+        votes = []
+        for voter, vote_id, fragment_index, data in fragments:
+            if fragment_index not in self.locations.get(vote := (voter, vote_id), ()):
+                self._locations.setdefault(vote, {})[fragment_index] = Location(None, len(data))
+                self._unsaved[voter, vote_id, fragment_index] = data
+                votes.append(vote)
+        self._on_addition(votes)
+
+    def discard_fragment(self, vote: VoteKey, fragment_index: int) -> None:
+        """Make room for another copy of a corrupt fragment, also on the disk."""
+        name, key = self._locations[vote].pop(fragment_index).row_name, (*vote, fragment_index)
+        if name is None:
+            del self._unsaved[key]
+        else:
+            self._write_row(name, {k: data for k, data in self._load_row(name).items() if k != key})
+
+    def save_fragments(self) -> None:
+        """Write the new fragments as one row."""
+        if not self._unsaved:
+            return
+        name, row, self._unsaved = self._random.randbytes(8), self._unsaved, {}
+        for (voter, vote_id, fragment_index), data in row.items():
+            self._locations[voter, vote_id][fragment_index] = Location(name, len(data))
+        self._write_row(name, row)
+
+    def _write_row(self, name: bytes, row: _Row) -> None:
+        fragments = [Fragment(*key, data) for key, data in row.items()]
+        self._disk.write_row(Key(Table.FRAGMENT, self._height, name), encode_value(fragments))
+        self._cache_row(name, row)
+
+    def _load_row(self, name: bytes) -> _Row:
+        if (row := self._cached_rows.pop(name, None)) is not None:
+            self._cached_rows[name] = row
+            return row
+        encoded = self._disk.read_row(Key(Table.FRAGMENT, self._height, name))
+        fragments = [] if encoded is None else decode_value(encoded, list[Fragment])
+        self._cache_row(name, row := {item[:3]: item.data for item in fragments})
+        return row
+
+    def _cache_row(self, name: bytes, row: _Row) -> None:
+        self._cached_bytes += _count_bytes(row) - _count_bytes(self._cached_rows.pop(name, {}))
+        while self._cached_rows and self._cached_bytes > MAX_CACHED_BYTES:
+            self._cached_bytes -= _count_bytes(self._cached_rows.pop(next(iter(self._cached_rows))))
+        self._cached_rows[name] = row
+
+
+def _count_bytes(row: _Row) -> int:
+    return sum(map(len, row.values()))

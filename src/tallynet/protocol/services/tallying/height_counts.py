@@ -1,0 +1,70 @@
+"""What this peer has computed from the votes of one height.
+
+Closed sets are committed before their height's decision, so all of it stays valid after that.
+"""
+
+from collections.abc import Callable
+
+from tallynet.protocol.environment.outbox import Outbox
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.task_graph import Task
+from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
+from tallynet.protocol.services.tallying.slice_counter import SliceCounter
+from tallynet.protocol.services.tallying.task_output import Output
+from tallynet.protocol.services.tallying.work_queue import WorkGroup
+from tallynet.tally.codec import VectorCodec
+
+
+class HeightCounts:
+    def __init__(
+        self,
+        outbox: Outbox,
+        create_work_group: Callable[[], WorkGroup],
+        fragments: FragmentStore,
+        codec: VectorCodec,
+        is_current: bool,
+    ) -> None:
+        self._outbox = outbox
+        self.create_work_group = create_work_group
+        self._fragments = fragments
+        self._codec = codec
+        self._is_current = is_current
+        self._counters: dict[tuple[int, int, int | None], SliceCounter] = {}
+        self.tallies: dict[Task, Output] = {}  # the finished ones among those of the `Final`
+        fragments.set_listener(self._add_votes)
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._counters or self.tallies)
+
+    def get_counter(
+        self, cell: Cell, slice_index: int, recovered_checksum: int | None = None
+    ) -> SliceCounter:
+        """Return that of the cell's closed set, or of its share of a recovered batch."""
+        if (key := (cell.index, slice_index, recovered_checksum)) not in self._counters:
+            self._counters[key] = SliceCounter(
+                self._outbox,
+                self.create_work_group(),
+                self._fragments,
+                self._codec,
+                cell,
+                slice_index,
+            )
+            if self._is_current:
+                self._counters[key].add_votes(self._fragments.locations)
+        return self._counters[key]
+
+    def end_height(self) -> None:
+        self._is_current = False
+        for counter in self._counters.values():
+            counter.remove_listener()
+
+    def close(self) -> None:
+        """Also break the reference cycles, which frees the memory at once."""
+        self._fragments.set_listener(lambda _: None)
+        for counter in self._counters.values():
+            counter.cancel_counting()
+
+    def _add_votes(self, votes: list[VoteKey]) -> None:
+        for counter in list(self._counters.values()):
+            counter.add_votes(votes)

@@ -1,0 +1,145 @@
+"""This peer's running sums of a round's batches, one for each part of the SUM stage that it runs.
+
+They belong to an attempt and not to a height. The first executor of a part adds each batch as soon
+as a decision lists it, so the `Final` waits only for the votes of its own height. Any other peer
+computes the same sum on demand, one batch at a time.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.placement.task_graph import TaskKind
+from tallynet.protocol.records.batch import Batch
+from tallynet.protocol.records.ledger import Ledger
+from tallynet.protocol.services.tallying.work_queue import WorkGroup
+from tallynet.tally.accumulator import sum_tallies
+from tallynet.tally.paged_tally import PagedTally
+from tallynet.tally.steps import Steps
+
+
+class PendingTally(NamedTuple):
+    """The answer to a demand for a tally that is not here yet."""
+
+    silent_sources: PeerSet | None = None  # set once no executor of one of its inputs is left
+
+
+# Each takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
+BatchSource = Callable[[Batch, int, int, PeerSet], PagedTally | PendingTally]
+LedgerSource = Callable[[Ledger, int, int, PeerSet], PagedTally | PendingTally]
+
+
+class _Key(NamedTuple):
+    round_number: int
+    attempt: int
+    start: int
+    stop: int
+
+
+@dataclass
+class _RangeSum:
+    work: WorkGroup
+    # Both are keyed by a number of batches, counted from the first of the round.
+    totals: dict[int, PagedTally] = field(default_factory=dict)
+    demand_expiries: dict[int, float] = field(default_factory=dict)
+
+    def find_base(self, batch_count: int) -> int:
+        """Return the key of the total from which that of `batch_count` follows, or 0."""
+        return max((count for count in self.totals if count <= batch_count), default=0)
+
+    def discard_unneeded_totals(self) -> None:
+        needed = set(map(self.find_base, self.demand_expiries))
+        self.totals = {count: total for count, total in self.totals.items() if count in needed}
+
+
+class LedgerSums:
+    def __init__(
+        self,
+        environment: Environment,
+        history: History,
+        create_work_group: Callable[[int], WorkGroup],
+        demand_batch: BatchSource,
+    ) -> None:
+        """`create_work_group` takes a round number."""
+        self._clock = environment.clock
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._history = history
+        self._create_work_group = create_work_group
+        self._demand_batch = demand_batch
+        self._sums: dict[_Key, _RangeSum] = {}
+        self._height = 0  # of the next two fields
+        self._own_keys: set[_Key] = set()  # the parts of which this peer is the first executor
+        self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
+        self._cleanup_time = -math.inf
+
+    def demand_tally(
+        self, ledger: Ledger, start: int, stop: int, unreachable: PeerSet
+    ) -> PagedTally | PendingTally:
+        """Return those rows of the tally of `ledger`. Repeat the call in each check until then."""
+        key = _Key(ledger.round_number, ledger.attempt, start, stop)
+        if (state := self._sums.get(key)) is None:
+            state = self._sums[key] = _RangeSum(self._create_work_group(ledger.round_number))
+        target = _count_batches(ledger)
+        state.demand_expiries[target] = self._clock.now + self._timing.demand_lease_seconds
+        newest = self._history.get_ledger(ledger.round_number)
+        while (base := state.find_base(target)) < target:
+            index = base - newest.summed_batch_count
+            if state.work.pending or newest.attempt != ledger.attempt or index < 0:
+                return PendingTally()
+            tally = self._demand_batch(newest.batches[index], start, stop, unreachable)
+            if isinstance(tally, PendingTally):
+                return tally
+            addends = [state.totals[base], tally] if base else [tally]
+            state.work.submit_steps(self._store_total(state, base + 1, addends))
+        return state.totals[target]
+
+    def check_timeouts(self) -> None:
+        if self._height != self._history.height:
+            self._height, self._unfinished_keys = self._history.height, self._list_own_keys()
+            self._own_keys = set(self._unfinished_keys)
+        ledger = self._history.epoch.ledger
+        self._unfinished_keys = [
+            key
+            for key in self._unfinished_keys
+            if isinstance(self.demand_tally(ledger, key.start, key.stop, NO_PEERS), PendingTally)
+        ]
+        if self._unfinished_keys:
+            self._clock.schedule_tick()
+        if self._sums and self._clock.now >= self._cleanup_time:
+            self._cleanup_time = self._clock.now + self._timing.retry_delay_seconds
+            self._discard_expired_sums(_count_batches(ledger))
+
+    def _list_own_keys(self) -> list[_Key]:
+        epoch = self._history.epoch
+        tasks = epoch.graph.list_own_tasks(self._index) if epoch.ledger.voters else []
+        return [
+            _Key(epoch.round_number, epoch.attempt, *epoch.graph.get_range(task))
+            for task in tasks
+            if epoch.graph.get_kind(task) is TaskKind.SUM
+        ]
+
+    def _store_total(
+        self, state: _RangeSum, batch_count: int, addends: list[PagedTally]
+    ) -> Steps[None]:
+        state.totals[batch_count] = yield from sum_tallies(addends)
+        state.discard_unneeded_totals()
+        self._clock.schedule_check(self._clock.now)
+
+    def _discard_expired_sums(self, current_batch_count: int) -> None:
+        now = self._clock.now
+        for key, state in list(self._sums.items()):
+            if key in self._own_keys:
+                state.demand_expiries[current_batch_count] = now + self._timing.demand_lease_seconds
+            state.demand_expiries = {c: t for c, t in state.demand_expiries.items() if t > now}
+            state.discard_unneeded_totals()
+            if not state.demand_expiries:
+                self._sums.pop(key).work.cancel_steps()
+
+
+def _count_batches(ledger: Ledger) -> int:
+    return ledger.summed_batch_count + len(ledger.batches)

@@ -1,0 +1,199 @@
+"""Counts one slice of a cell's votes, where it is stored.
+
+Votes are counted as their fragments arrive, without waiting for the cell's log. Once the closed set
+is known, the rest is added, and the votes that it does not admit are subtracted again. No count
+leaves this peer before that.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+
+from tallynet.protocol.chain.vote_slices import rebuild_slices
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outbox import Outbox
+from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
+from tallynet.protocol.services.tallying.work_queue import WorkGroup
+from tallynet.tally.accumulator import Accumulator
+from tallynet.tally.codec import VectorCodec
+from tallynet.tally.paged_tally import PagedTally
+from tallynet.tally.steps import Steps
+from tallynet.tally.vector import DecodeError, split_range
+
+# A step counts slices of this estimated CPU time. Until the cell closes, fewer wait for more.
+STEP_NANOSECONDS = 25_000_000
+_NANOSECONDS_PER_BYTE = 50
+_NANOSECONDS_PER_PROBE = 2
+_NANOSECONDS_PER_SLICE = 3_000
+_REBUILD_COST_FACTOR = 3  # a rebuild decodes and hashes the whole vote
+
+
+class SliceCounter:
+    def __init__(
+        self,
+        outbox: Outbox,
+        work: WorkGroup,
+        fragments: FragmentStore,
+        codec: VectorCodec,
+        cell: Cell,
+        slice_index: int,
+    ) -> None:
+        self._outbox = outbox
+        self._work = work
+        self._fragments = fragments
+        self._codec = codec
+        self._cell = cell
+        self._slice_index = slice_index
+        bounds = split_range(0, codec.probe_count, cell.slice_count)
+        self._range = (bounds[slice_index], bounds[slice_index + 1])
+        self._accumulator = Accumulator(*self._range)
+        self._counted: set[VoteKey] = set()
+        self._backlog: dict[VoteKey, int] = {}  # the cost of each that is here and not counted
+        self._backlog_cost = 0
+        self._is_backlog_due = False
+        self._is_counting = False
+        self._corrupt_parity: set[VoteKey] = set()
+        self.closed_set: Admissions | None = None
+        self._is_closed_set_applied = False
+        self._on_change: Callable[[], None] = lambda: None
+        self.missing_votes: dict[VoteKey, None] = {}  # of the closed set: those that are not here
+        self.tally: PagedTally | None = None  # of the closed set
+
+    def add_votes(self, votes: Iterable[VoteKey]) -> None:
+        """Note that this peer has received fragments of `votes`, which may be of any cell."""
+        for vote in votes:
+            if self._is_closed_set_applied:
+                if vote in self.missing_votes and self._add_to_backlog(vote):
+                    del self.missing_votes[vote]
+            elif self.closed_set is None and vote[0] in self._cell.voters:
+                self._add_to_backlog(vote)
+        self._resume_counting()
+
+    def count_backlog(self) -> None:
+        """Count the slices that are here, however few."""
+        self._is_backlog_due = bool(self._backlog)
+        self._resume_counting()
+
+    def count_closed_set(self, closed_set: Admissions, on_change: Callable[[], None]) -> None:
+        """Call `on_change` when a slice turns out to be corrupt, and when `tally` is set."""
+        self._on_change = on_change
+        if self.tally is not None:
+            on_change()
+        elif self.closed_set is None:
+            self.closed_set = closed_set
+            self._resume_counting()
+
+    def remove_listener(self) -> None:
+        self._on_change = lambda: None
+
+    def cancel_counting(self) -> None:
+        self.remove_listener()
+        self._work.cancel_steps()
+
+    def _add_to_backlog(self, vote: VoteKey) -> bool:
+        """Return whether the slice is here. With one slice, any fragment is the whole vote."""
+        locations, factor = self._fragments.locations.get(vote, {}), 1
+        if (location := locations.get(self._slice_index)) is None:
+            if self._cell.slice_count > 1 or not locations or vote in self._corrupt_parity:
+                return False
+            location, factor = next(iter(locations.values())), _REBUILD_COST_FACTOR
+        cost = _NANOSECONDS_PER_SLICE + _NANOSECONDS_PER_BYTE * location.byte_count
+        cost = factor * (cost + _NANOSECONDS_PER_PROBE * (self._range[1] - self._range[0]))
+        self._backlog_cost += cost - self._backlog.get(vote, 0)
+        self._backlog[vote] = cost
+        return True
+
+    def _resume_counting(self) -> None:
+        if not self._is_counting and self._has_work():
+            self._is_counting = True
+            self._work.submit_steps(self._run_counting())
+
+    def _has_work(self) -> bool:
+        is_complete = self.closed_set is not None and not self.missing_votes
+        is_due = is_complete or self._is_backlog_due or self._backlog_cost >= STEP_NANOSECONDS
+        return is_due and self.tally is None
+
+    def _run_counting(self) -> Steps[None]:
+        while self._has_work():
+            if self.closed_set is not None and not self._is_closed_set_applied:
+                yield from self._apply_closed_set(self.closed_set)
+            elif self._backlog:
+                yield from self._count_votes(*self._take_backlog())
+            else:
+                self.tally = yield from self._accumulator.compute_total()
+                self._counted.clear()
+                self._on_change()
+        self._is_counting = False
+
+    def _apply_closed_set(self, closed_set: Admissions) -> Steps[None]:
+        yield from self._fragments.index_rows()
+        self._backlog, self._backlog_cost = {}, 0
+        for vote in sorted(self._counted - closed_set.items()):
+            if not self._add_to_backlog(vote):
+                break
+        while self._backlog:
+            yield from self._subtract_votes(*self._take_backlog())
+        if self._counted - closed_set.items():  # a slice that was counted is gone
+            self._accumulator, self._counted = Accumulator(*self._range), set()
+        self._is_closed_set_applied, self._is_backlog_due = True, False
+        self.missing_votes = {v: None for v in closed_set.items() if v not in self._counted}
+        self.add_votes(self._fragments.locations)  # in the order of the rows
+
+    def _take_backlog(self) -> tuple[list[VoteKey], int]:
+        votes, cost = [], 0
+        for vote, vote_cost in self._backlog.items():
+            votes.append(vote)
+            if (cost := cost + vote_cost) >= STEP_NANOSECONDS:
+                break
+        for vote in votes:
+            del self._backlog[vote]
+        self._backlog_cost -= cost
+        self._is_backlog_due &= bool(self._backlog)
+        return votes, cost
+
+    def _count_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:
+        """A slice that cannot be decoded is discarded, and then restored like a lost one."""
+        votes = [vote for vote in votes if vote not in self._counted]
+        slices = dict(self._read_slices(votes))
+        if lost_votes := [vote for vote in votes if vote not in slices]:
+            self._handle_lost_votes(lost_votes)
+        try:
+            tally = self._codec.count_slices(list(slices.values()), *self._range)
+        except DecodeError:
+            votes = list(slices)
+            if middle := len(votes) // 2:
+                yield cost
+                yield from self._count_votes(votes[:middle], cost // 2)
+                yield from self._count_votes(votes[middle:], cost // 2)
+            else:
+                self._outbox.count_mark(Mark.SLICE_UNDECODABLE)
+                self._fragments.discard_fragment(votes[0], self._slice_index)
+                self._handle_lost_votes(votes)
+            return
+        self._counted.update(slices)
+        yield cost
+        yield from self._accumulator.add_tally(PagedTally.from_tally(tally))
+
+    def _subtract_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:
+        self._outbox.count_mark(Mark.UNADMITTED_VOTE_SUBTRACTED)
+        slices = dict(self._read_slices(votes))
+        tally = self._codec.count_slices(list(slices.values()), *self._range)
+        self._counted.difference_update(slices)
+        yield cost
+        yield from self._accumulator.subtract_tally(PagedTally.from_tally(tally))
+
+    def _read_slices(self, votes: list[VoteKey]) -> Iterator[tuple[VoteKey, bytes]]:
+        for vote in votes:
+            if (data := self._fragments.read_fragment(vote, self._slice_index)) is not None:
+                yield vote, data
+            elif slices := rebuild_slices(
+                self._codec, self._cell, self._fragments.read_fragments(vote), vote[1]
+            ):
+                yield vote, slices[self._slice_index]
+            else:
+                self._corrupt_parity.add(vote)
+
+    def _handle_lost_votes(self, votes: list[VoteKey]) -> None:
+        if self._is_closed_set_applied:
+            self.missing_votes.update(dict.fromkeys(votes))
+            self._on_change()

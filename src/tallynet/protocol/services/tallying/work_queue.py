@@ -1,0 +1,83 @@
+"""Runs long computations in bounded steps, between the peer's other events.
+
+Small work runs at once, inside the event that submits it. The rest continues in the following
+checks. Work for the open round goes first; other work takes at most about half of the time.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from tallynet.protocol.environment.clock import Clock
+from tallynet.tally.steps import Steps
+
+# An event starts no further step after this much estimated CPU time.
+EVENT_BUDGET_SECONDS = 0.01
+RESUME_DELAY_SECONDS = 0.001
+
+
+class WorkGroup:
+    """Computations that run one after the other. Groups of equal urgency take turns."""
+
+    def __init__(self, queue: "WorkQueue", is_urgent: Callable[[], bool]) -> None:
+        self.is_urgent = is_urgent
+        self.pending: deque[Steps[None]] = deque()
+        self._queue = queue
+
+    def submit_steps(self, steps: Steps[None]) -> None:
+        self.pending.append(steps)
+        self._queue.add_group(self)
+
+    def cancel_steps(self) -> None:
+        self.pending = deque()
+
+
+class WorkQueue:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._groups: dict[WorkGroup, bool] = {}  # whether each must wait for the next check
+        self._is_running = False
+        self._event_time = -math.inf
+        self._spent_seconds = 0.0  # in the event at `_event_time`
+        self._background_time = -math.inf  # the earliest for a group that is not urgent
+
+    def add_group(self, group: WorkGroup) -> None:
+        self._groups.setdefault(group, False)
+        if self._clock.now != self._event_time:
+            self._event_time, self._spent_seconds = self._clock.now, 0.0
+        if not self._is_running:
+            self._run_steps()
+
+    def check_timeouts(self) -> None:
+        self._event_time, self._spent_seconds = self._clock.now, 0.0
+        if self._groups:
+            is_paused = self._clock.now < self._background_time
+            self._groups = {group: is_paused and not group.is_urgent() for group in self._groups}
+            self._run_steps()
+
+    def _run_steps(self) -> None:
+        self._is_running = True
+        try:
+            while self._spent_seconds < EVENT_BUDGET_SECONDS and (group := self._select_group()):
+                self._run_step(group)
+        finally:
+            self._is_running = False
+        self._groups = {group: True for group in self._groups if group.pending}
+        if self._groups:
+            now = self._clock.now
+            self._background_time = max(self._background_time, now + 2 * self._spent_seconds)
+            is_urgent = any(group.is_urgent() for group in self._groups)
+            time = now + RESUME_DELAY_SECONDS
+            self._clock.schedule_check(time if is_urgent else max(time, self._background_time))
+
+    def _select_group(self) -> WorkGroup | None:
+        groups = [group for group, waits in self._groups.items() if group.pending and not waits]
+        return max(groups, key=lambda group: group.is_urgent(), default=None)
+
+    def _run_step(self, group: WorkGroup) -> None:
+        pending = group.pending  # the step may cancel its own group
+        if (nanoseconds := next(pending[0], None)) is None:
+            pending.popleft()
+        else:
+            self._spent_seconds += nanoseconds / 1e9
+        self._groups[group] = self._groups.pop(group)
