@@ -4,6 +4,7 @@ def get_settings(task):
         "probe_count",
         "class_count",
         "averaged_probe_count",
+        "has_accuracy_probes",
         "task_digest",
         "minimum_label_votes",
     )

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import msgspec
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 from rich.table import Table
@@ -84,6 +85,13 @@ cluster.add_command(recover_without_quorum)
     "averaged_probe_count",
     default=DEFAULTS.averaged_probe_count,
     help="Number of last probes whose label is the mean of the votes. A bridge needs them.",
+)
+@click.option(
+    "--accuracy-probes",
+    "has_accuracy_probes",
+    is_flag=True,
+    callback=lambda _context, _option, is_set: is_set or msgspec.UNSET,
+    help="The first four averaged probes carry the voters' accuracy, which the status shows.",
 )
 @click.option(
     "--straggler-timeout",
@@ -240,6 +248,8 @@ def print_status(selection: Cluster, as_json: bool) -> None:
     _print_lost_rounds([peer.status for peer in status.peers if peer.status])
     state_counts = Counter(map(_describe_state, status.peers))
     click.echo(f"\nPeers: {', '.join(f'{n} {state}' for state, n in state_counts.most_common())}.")
+    if status.accuracy:
+        click.echo(status.accuracy.format_summary())
     click.echo(status.explanation)
 
 

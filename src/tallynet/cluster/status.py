@@ -21,6 +21,7 @@ from tallynet.runtime.api.remedies import (
     explain_status,
 )
 from tallynet.runtime.tasks import map_in_threads
+from tallynet.tally.accuracy import FleetAccuracy
 
 QUERY_TIMEOUT_SECONDS = 5.0
 PROPOSER_TIMEOUT_SECONDS = 2.0
@@ -58,6 +59,7 @@ class ClusterStatus(Struct, frozen=True):
     current_round: RoundStatus | None
     explanation: str
     peers: list[PeerReport]
+    accuracy: FleetAccuracy | None = None  # of the last final round
 
 
 def query_statuses(peers: Collection[PeerEntry]) -> dict[PeerEntry, PeerStatus | ClientError]:
@@ -94,7 +96,7 @@ def collect_cluster_status(cluster: Cluster) -> ClusterStatus:
         best.remedy,
     )
     explanation = _explain_round(best, peers)
-    return ClusterStatus(best.last_final_round, current_round, explanation, peers)
+    return ClusterStatus(best.last_final_round, current_round, explanation, peers, best.accuracy)
 
 
 def _refresh_vote_count(status: PeerStatus, peer: PeerEntry) -> PeerStatus:

@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tallynet.client import ApiError, Client, ClientError, PeerStatus
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.api.bodies import Attendance
+from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
 from tallynet.tally.vector import ABSTAIN, Vector
 
 SHOWN_ROUND_COUNT = 20
@@ -28,6 +29,7 @@ class FinalRound(NamedTuple):
     # round, has no `changed_share`.
     labeled_share: float | None = None
     changed_share: float | None = None
+    accuracy: FleetAccuracy | None = None
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,7 @@ class SnapshotReader:
             deadline = time.monotonic() + FETCH_WAIT_SECONDS
             for thread in (
                 self._ensure_thread("attendance", self._fetch_attendance),
-                self._ensure_thread("rounds", lambda: self._fetch_rounds(round_numbers)),
+                self._ensure_thread("rounds", lambda: self._fetch_rounds(round_numbers, status)),
             ):
                 thread.join(max(0.0, deadline - time.monotonic()))
         attendance, known = self._attendance, self._final_rounds
@@ -91,7 +93,7 @@ class SnapshotReader:
         except ClientError:
             self._attendance = None
 
-    def _fetch_rounds(self, round_numbers: range) -> None:
+    def _fetch_rounds(self, round_numbers: range, status: PeerStatus) -> None:
         """Read all records first, because labels can take long to arrive at a phone."""
         known = self._final_rounds = {
             number: item for number, item in self._final_rounds.items() if number in round_numbers
@@ -116,6 +118,7 @@ class SnapshotReader:
             known[number] = known[number]._replace(
                 labeled_share=float(np.mean(labels != ABSTAIN)),
                 changed_share=None if previous is None else float(np.mean(labels != previous)),
+                accuracy=_read_accuracy(status, number, labels),
             )
 
     def _fetch_labels(self, round_number: int) -> Vector | None:
@@ -126,3 +129,10 @@ class SnapshotReader:
             if error.code != "lost":
                 raise
             return None
+
+
+def _read_accuracy(status: PeerStatus, round_number: int, labels: Vector) -> FleetAccuracy | None:
+    if not status.has_accuracy_probes:
+        return None
+    averaged_labels = labels[-status.averaged_probe_count :]
+    return decode_accuracy(round_number, averaged_labels, status.class_count)

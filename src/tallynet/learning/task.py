@@ -28,6 +28,7 @@ class BaseTask(abc.ABC):
     minimum_label_votes: int
     # Whether the privacy of a vote depends on the network's minimum being at least the task's.
     requires_minimum_label_votes = False
+    accuracy_probe_count = 0  # the last ones of `probe_count`; see `tally/accuracy.py`
 
     @abc.abstractmethod
     def compute_digest(self) -> str:
@@ -39,11 +40,12 @@ class BaseTask(abc.ABC):
     def create_settings(self) -> Settings:
         """Return the default settings of a network for this task. A bridge's probes come last."""
         bridge = self.bridge
-        averaged_probe_count = bridge.probe_count if bridge else 0
+        bridge_probe_count = bridge.probe_count if bridge else 0
         return Settings(
-            probe_count=self.probe_count + averaged_probe_count,
+            probe_count=self.probe_count + bridge_probe_count,
             class_count=max(self.class_count, bridge.class_count if bridge else 0),
-            averaged_probe_count=averaged_probe_count,
+            averaged_probe_count=self.accuracy_probe_count + bridge_probe_count,
+            has_accuracy_probes=self.accuracy_probe_count > 0 or msgspec.UNSET,
             task_digest=self.compute_digest(),
             minimum_label_votes=self.minimum_label_votes,
         )
@@ -52,8 +54,10 @@ class BaseTask(abc.ABC):
         """Return the options of `tallynet cluster init` that create a network for this task."""
         settings = self.create_settings()
         options = f"--probes {settings.probe_count} --classes {settings.class_count}"
-        if self.bridge:
+        if settings.averaged_probe_count:
             options += f" --averaged-probes {settings.averaged_probe_count}"
+        if settings.has_accuracy_probes:
+            options += " --accuracy-probes"
         options += f" --task-digest {settings.task_digest}"
         if self.minimum_label_votes > 1:
             options += f" --minimum-label-votes {self.minimum_label_votes}"

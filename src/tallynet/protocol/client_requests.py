@@ -50,6 +50,7 @@ from tallynet.protocol.roles.voter.final_vote import check_final_vote
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
 
@@ -168,6 +169,16 @@ class ClientRequests:
         assert 1 <= round_number <= self._finality.last_final_round
         self._clock.advance_time(now)
         return self._labels.serve_labels(round_number)
+
+    def read_accuracy(self) -> FleetAccuracy | None:
+        """Return what the voters of the last final round report, if its labels are here."""
+        settings, round_number = self._identity.settings, self._finality.last_final_round
+        if not (settings.has_accuracy_probes and round_number):
+            return None
+        if (labels := self._labels.read_labels(round_number)) is None:
+            return None
+        averaged_labels = labels.vector[settings.first_averaged_probe :]
+        return decode_accuracy(round_number, averaged_labels, settings.class_count)
 
     def is_retained(self, round_number: int) -> bool:
         return round_number >= self._history.first_retained_round

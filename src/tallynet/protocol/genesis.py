@@ -5,13 +5,14 @@ from functools import cached_property
 from typing import Self
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import UNSET, Raw, Struct, UnsetType
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerIndex
 from tallynet.protocol.hashed_record import HashedRecord
 from tallynet.protocol.members import Member as Member
 from tallynet.protocol.members import PackedMembers
+from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT, MINIMUM_ACCURACY_CLASS_COUNT
 from tallynet.validation import check_field_ranges
 
 MINIMUM_QUORUM_PERCENT = 60
@@ -53,6 +54,9 @@ class Settings(Struct, frozen=True, kw_only=True):
     # See journal/decisions/target-participation.md.
     target_participation_percent: int = MINIMUM_QUORUM_PERCENT
     target_timeout_seconds: float = 6 * 3_600.0
+    # Whether the first averaged probes carry the voters' accuracy (`tally/accuracy.py`). Only the
+    # status interprets them. While it is unset, it adds no bytes to a genesis.
+    has_accuracy_probes: bool | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         limits = {
@@ -72,6 +76,9 @@ class Settings(Struct, frozen=True, kw_only=True):
             "target_participation_percent": (MINIMUM_QUORUM_PERCENT, 100),
             "target_timeout_seconds": (0, 7 * 86_400),
         }
+        if self.has_accuracy_probes:
+            limits["class_count"] = (MINIMUM_ACCURACY_CLASS_COUNT, limits["class_count"][1])
+            limits["averaged_probe_count"] = (ACCURACY_PROBE_COUNT, self.probe_count)
         check_field_ranges(self, limits)
 
     @property

@@ -23,6 +23,7 @@ from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.keyboard.tokens import Text, encode_lines, split_tokens
 from tallynet.learning.learner import Array, RoundLabels, State, batch_rounds
 from tallynet.learning.text import START_CLASS, TextWatcher, read_lines
+from tallynet.tally.accuracy import encode_accuracy
 
 _CONTEXT_BATCH_SIZE = 4096
 _NO_WEIGHTS: State = {}
@@ -80,6 +81,8 @@ class Keyboard:
         self._assessments: list[tuple[_Model, Metrics]] = []  # on the present text
         self._prepared: tuple[_Model, _Model] | None = None  # as stored, and for the present text
         self._held_out_rule = HeldOutRule()
+        # What the next votes report. It is stored, so that a vote never waits for an assessment.
+        self._accuracy: list[float] = []
         self._watcher = TextWatcher(Path(text_path), self._load_text, requires_text)
 
     @property
@@ -90,7 +93,11 @@ class Keyboard:
     def create_vote(self, previous: RoundLabels | None) -> Array:
         self._prepare_training_text()
         trie, elected_words = self._log.derive_spelling_inputs(self.task, previous)
-        return self._text.voter.create_vote(select_probes(self.task, previous), trie, elected_words)
+        vote = self._text.voter.create_vote(select_probes(self.task, previous), trie, elected_words)
+        if self.task.accuracy_probe_count and self._accuracy and len(self._text.held_out):
+            class_count = self.task.create_settings().class_count
+            vote[-self.task.accuracy_probe_count :] = encode_accuracy(self._accuracy, class_count)
+        return vote
 
     def learn_rounds(self, previous: RoundLabels | None, rounds: Iterable[RoundLabels]) -> None:
         for results in batch_rounds(rounds):
@@ -104,7 +111,10 @@ class Keyboard:
         stored = self._get_current_model()
         options = [*map(self._assess_model, (candidate, stored)), self._assess_baseline()]
         # Without held-out text every perplexity is NaN, and `min` returns the candidate.
-        (best, _), (current, _) = min(options, key=lambda option: option[1].perplexity), options[1]
+        best, best_metrics = min(options, key=lambda option: option[1].perplexity)
+        (current, _), (_, baseline_metrics) = options[1:]
+        fractions = [*best_metrics[:2], *baseline_metrics[:2]]
+        self._accuracy = fractions if best_metrics.word_count else []
         earlier_models = self._models[1:] if best is current else [stored]
         self._models = [best._replace(spelling_round=last_round), *earlier_models]
         self._assessments = [
@@ -118,10 +128,12 @@ class Keyboard:
         if len(self._models) < 2:
             raise OperatorError("the checkpoint has no earlier model")
         del self._models[0]
+        self._accuracy = []
 
     def get_state(self) -> State:
         state = self._log._asdict()
         state["held_out_key"], state["voted_checksums"] = self._held_out_rule
+        state["accuracy"] = np.array(self._accuracy)
         for index, model in enumerate(self._models):
             state[f"model{index}.label_round"] = np.array(model.label_round)
             state[f"model{index}.spelling_round"] = np.array(model.spelling_round)
@@ -132,6 +144,7 @@ class Keyboard:
 
     def set_state(self, state: State) -> None:
         self._log = LabelLog.from_state(state)
+        self._accuracy = state.get("accuracy", np.zeros(0)).tolist()
         self._held_out_rule = self._read_held_out_rule(state)
         self._set_text(PrivateText(self.task, self._text.typed, self._held_out_rule))
         newest_round = self._log.spelling_rounds.max(initial=0)  # for checkpoints of format 1

@@ -39,6 +39,7 @@ from tallynet.learning.text import (
 )
 from tallynet.runtime.documents import parse_file
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT, MINIMUM_ACCURACY_CLASS_COUNT
 
 DEFAULT_CLASS_COUNT = 32_000
 MAXIMUM_CLASS_COUNT = 1_000_000
@@ -79,6 +80,7 @@ class _Content(msgspec.Struct, frozen=True, kw_only=True):
     weights: dict[str, _StoredArray] = {}
     bridge: Bridge | None = None
     spelling_alphabet: str | None = None  # None in format 2, which has the masked spelling
+    accuracy_probe_count: int = 0
 
 
 class _TaskFile(msgspec.Struct):
@@ -126,13 +128,16 @@ class KeyboardTask(BaseTask):
             else Spelling(self.class_count, spelling_count, alphabet)
         )
         self.requires_minimum_label_votes = alphabet is not None and spelling_count > 0
-        self.probe_count = content.context_probe_count + spelling_count
+        word_probe_count = content.context_probe_count + spelling_count
+        self.accuracy_probe_count = content.accuracy_probe_count
+        self.probe_count = word_probe_count + self.accuracy_probe_count
         check_bridge_size(self.bridge, self.probe_count)
         # The spelling probes are spread evenly, so that the slices of a vote are equally dense.
-        indices = np.arange(1, spelling_count + 1) * self.probe_count // max(spelling_count, 1) - 1
+        indices = np.arange(1, spelling_count + 1) * word_probe_count // max(spelling_count, 1) - 1
         self.is_spelling_probe = np.zeros(self.probe_count, np.bool_)
         self.is_spelling_probe[indices] = True
         self.is_context_probe = ~self.is_spelling_probe
+        self.is_context_probe[word_probe_count:] = False
 
     def compute_digest(self) -> str:
         return self._digest
@@ -213,7 +218,9 @@ def build_task(
     # With a minimum of 1, one phone's votes would make each prefix of its words public.
     can_spell = minimum_label_votes > 1 and tokenizer.split_typed_line is not None
     spelling_probe_count = probe_count * SPELLING_PERCENT // 100 if can_spell else 0
-    context_probe_count = probe_count - spelling_probe_count
+    can_report = len(words) >= MINIMUM_ACCURACY_CLASS_COUNT and probe_count > ACCURACY_PROBE_COUNT
+    accuracy_probe_count = ACCURACY_PROBE_COUNT if can_report else 0
+    context_probe_count = probe_count - spelling_probe_count - accuracy_probe_count
     pool = create_pool(tokens, len(words), context_probe_count)
     positions, orders, sizes = map(_StoredArray.from_array, pool)
     content = _Content(
@@ -225,6 +232,7 @@ def build_task(
         spelling_probe_count=spelling_probe_count,
         minimum_label_votes=minimum_label_votes,
         spelling_alphabet=select_alphabet(vocabulary),
+        accuracy_probe_count=accuracy_probe_count,
     )
     forms = {word: form for word, form in forms.items() if form != word}
     return KeyboardTask(msgspec.msgpack.encode(content), tokenizer, forms)

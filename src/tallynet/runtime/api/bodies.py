@@ -8,6 +8,7 @@ from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Status
 from tallynet.protocol.records.key_order import MAX_ORDER_COUNT, KeyOrder
 from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.tally.accuracy import FleetAccuracy
 
 JSON_TYPE = "application/json"
 BINARY_TYPE = "application/octet-stream"
@@ -32,6 +33,8 @@ class PeerStatus(Status, frozen=True):
     # The rounds that this peer lacks, and that every server has answered it cannot supply.
     lost_label_rounds: list[int] = field(default_factory=list)
     lost_tally_rounds: list[int] = field(default_factory=list)
+    has_accuracy_probes: bool = False
+    accuracy: FleetAccuracy | None = None  # of the last final round
 
 
 class Acknowledgement(Struct, frozen=True):

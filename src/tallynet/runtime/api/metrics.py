@@ -10,6 +10,7 @@ from prometheus_client.registry import Collector
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Cause
 from tallynet.runtime.driver import Driver
+from tallynet.tally.accuracy import FleetAccuracy
 
 
 def render_metrics(driver: Driver) -> bytes:
@@ -72,9 +73,21 @@ class _PeerCollector(Collector):
         for cause in get_args(Cause):
             causes.add_metric([cause], cause == status.cause)
         yield causes
+        if (accuracy := driver.requests.read_accuracy()) is not None:
+            yield _describe_accuracy(accuracy)
         for name, description, value in counters:
             yield CounterMetricFamily(f"tallynet_{name}", description, value)
         marks = CounterMetricFamily("tallynet_marks", "Runs of a recovery branch.", labels=["mark"])
         for mark in Mark:
             marks.add_metric([mark.name.lower()], driver.peer.marks[mark])
         yield marks
+
+
+def _describe_accuracy(accuracy: FleetAccuracy) -> Metric:
+    description = "Mean held-out accuracy that the voters of the last final round report."
+    family = GaugeMetricFamily("tallynet_accuracy_ratio", description, labels=["model", "top"])
+    family.add_metric(["current", "1"], accuracy.top_1)
+    family.add_metric(["current", "3"], accuracy.top_3)
+    family.add_metric(["baseline", "1"], accuracy.baseline_top_1)
+    family.add_metric(["baseline", "3"], accuracy.baseline_top_3)
+    return family

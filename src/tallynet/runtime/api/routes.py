@@ -113,6 +113,8 @@ class Routes:
                 storage_error=self._driver.storage_error,
                 lost_label_rounds=lost_label_rounds,
                 lost_tally_rounds=lost_tally_rounds,
+                has_accuracy_probes=bool(self._settings.has_accuracy_probes),
+                accuracy=self._requests.read_accuracy(),
             )
         )
 
