@@ -69,10 +69,18 @@ groups:
           summary: "{{ $labels.instance }} cannot take part: {{ $labels.cause }}."
           remedy: "`tallynet cluster status` prints the reason and its remedy."
 
+      - alert: TallynetDiskLow
+        expr: tallynet_disk_free_bytes < 0.1 * tallynet_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full."
+          remedy: Free space or enlarge the volume. A server that cannot write stops taking part until it can.
+
       - alert: TallynetPeerDown
         expr: up{job=~"tallynet.*"} == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          remedy: Start the peer, or check the token of the scrape.
+          remedy: Start the peer, or check its --metrics-listen.

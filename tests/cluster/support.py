@@ -1,6 +1,7 @@
 """Clusters on loopback, votes, and a naive tally to compare results with."""
 
 import contextlib
+import http.client
 import random
 import socket
 import sys
@@ -134,3 +135,18 @@ def compute_expected_counts(round_number, participants):
 def compute_expected_labels(round_number, participants):
     counts = compute_expected_counts(round_number, participants)
     return np.where(counts.any(axis=1), counts.argmax(axis=1), -1)
+
+
+def request_over_socket(socket_path, token, path, vote=None):
+    """Return the status and the body of an API request, or None if no peer listens."""
+    with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+        connection.sock = socket.socket(socket.AF_UNIX)
+        body = None if vote is None else vote.astype("<i4").tobytes()
+        try:
+            connection.sock.connect(str(socket_path))
+            headers = {"Authorization": f"Bearer {token}"}
+            connection.request("GET" if vote is None else "PUT", path, body, headers)
+            response = connection.getresponse()
+            return response.status, response.read()
+        except (ConnectionError, FileNotFoundError):
+            return None

@@ -48,6 +48,8 @@ tests:
       - {series: 'tallynet_cause{job="tallynet",cause="no_quorum"}', values: 0x20 1x130}
       - {series: 'tallynet_cause{job="tallynet",cause="waiting_for_votes"}', values: 1x20 0x130}
       - {series: 'up{job="tallynet"}', values: 1x20 0x130}
+      - {series: 'tallynet_disk_size_bytes{job="tallynet"}', values: 100x150}
+      - {series: 'tallynet_disk_free_bytes{job="tallynet"}', values: 11x20 9x130}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 18m
@@ -60,6 +62,7 @@ tests:
           - {labels: '{alertname="TallynetAbortsRepeated"}', value: 1}
           - {labels: '{alertname="TallynetPeerBlocked"}', value: 1}
           - {labels: '{alertname="TallynetPeerDown"}', value: 1}
+          - {labels: '{alertname="TallynetDiskLow"}', value: 1}
 
   - name: most servers have lost their disks
     interval: 1m

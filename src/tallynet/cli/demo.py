@@ -12,6 +12,7 @@ from tallynet.demo.runner import run_demo
 from tallynet.demo.scenario import Scenario
 from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES
 from tallynet.report.results import Report
+from tallynet.report.writer import write_report
 
 # 30% of fewer peers is no peer.
 MINIMUM_FAULT_PEER_COUNT = 4
@@ -60,9 +61,6 @@ def run_demo_command(
     is_sleeping: bool,
 ) -> None:
     """Train next-word models on synthetic text with real peer processes, and write a report."""
-    # Matplotlib is slow to import, and `tallynet --help` imports this module.
-    from tallynet.report.writer import write_report
-
     scenario = Scenario(
         peer_count=peer_count,
         round_count=round_count,

@@ -1,9 +1,11 @@
 """`tallynet peer`. Every peer process imports this module, so it imports only the runtime."""
 
 from pathlib import Path
+from typing import Any
 
 import click
 
+from tallynet.runtime.listen_options import ListenOptions, SocketAddress
 from tallynet.runtime.process import run_peer
 
 _PEER_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
@@ -16,9 +18,29 @@ def peer() -> None:
 
 @peer.command("run")
 @click.argument("peer_directory", type=_PEER_DIRECTORY)
-def run_in_foreground(peer_directory: Path) -> None:
+@click.option(
+    "--listen",
+    "peer_address",
+    type=SocketAddress.parse_text,
+    metavar="HOST:PORT",
+    help="Bind this address, to which a load balancer or a container forwards the registered one.",
+)
+@click.option(
+    "--metrics-listen",
+    "metrics_address",
+    type=SocketAddress.parse_text,
+    metavar="HOST:PORT",
+    help="Serve /metrics and /healthz, and nothing else, at this address without a token.",
+)
+@click.option(
+    "--api-socket",
+    "api_socket_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Also serve the HTTP API on this Unix socket.",
+)
+def run_in_foreground(peer_directory: Path, **listen_options: Any) -> None:
     """Run the peer of PEER_DIRECTORY in the foreground, until SIGTERM or Ctrl-C."""
-    run_peer(peer_directory)
+    run_peer(peer_directory, ListenOptions(**listen_options))
 
 
 @peer.command("read-token")

@@ -76,7 +76,7 @@ def stop_processes(processes: Collection[psutil.Process], timeout_seconds: float
 
 def _stat_peer_directory(process: psutil.Process) -> os.stat_result | None:
     """The path in its command line may have been moved, or be in another mount namespace."""
-    match process.cmdline():
+    match _remove_run_options(process.cmdline()):
         case [interpreter, *_, program, "peer", "run", directory] if (
             Path(interpreter).name.lower().startswith("python") and Path(program).name == "tallynet"
         ):
@@ -87,6 +87,18 @@ def _stat_peer_directory(process: psutil.Process) -> os.stat_result | None:
                 f"/proc/{process.pid}/{base}/{directory}"
             )
     return None
+
+
+def _remove_run_options(arguments: list[str]) -> list[str]:
+    """Each option of `peer run` has one value."""
+    start = arguments.index("peer") if "peer" in arguments else len(arguments)
+    kept, remaining = arguments[:start], iter(arguments[start:])
+    for argument in remaining:
+        if not argument.startswith("--"):
+            kept.append(argument)
+        elif "=" not in argument:
+            next(remaining, None)
+    return kept
 
 
 def _send_signal(processes: Collection[psutil.Process], signal_number: int) -> None:

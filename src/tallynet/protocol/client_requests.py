@@ -38,6 +38,7 @@ from tallynet.protocol.interface import (
     VoteState,
 )
 from tallynet.protocol.messages.monitoring import AttendanceReply
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
@@ -83,6 +84,13 @@ class ClientRequests:
         """The Unix time at which the open round began."""
         current = self._finality.unconfirmed_decision or self._history.epoch
         return find_opened_time(self._history, current.round_number)
+
+    @property
+    def last_decision_time(self) -> float | None:
+        """The Unix time at which the newest decision was proposed."""
+        if (height := self._history.height - 1) < BOOTSTRAP_HEIGHT:
+            return None
+        return self._history.get_decision(height).proposed_unix_ms / 1000 or None
 
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""

@@ -11,20 +11,9 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from tallynet.report.results import Method, Report
+from tallynet.report.results import Report
+from tallynet.report.styles import METHOD_STYLES
 
-
-class MethodStyle(NamedTuple):
-    label: str
-    color: str
-    line_style: str
-
-
-METHOD_STYLES: dict[Method, MethodStyle] = {
-    "local_only": MethodStyle("Local only", "#7f7f7f", ":"),
-    "voting": MethodStyle("Voting", "#0072b2", "-"),
-    "centralized": MethodStyle("Centralized", "#e69f00", "--"),
-}
 PRIMARY_COLOR, SECONDARY_COLOR = "#009e73", "#cc79a7"
 
 

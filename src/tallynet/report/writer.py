@@ -1,12 +1,14 @@
 """Writes report.json and report.html."""
 
+from collections.abc import Sequence
+from importlib.util import find_spec
 from pathlib import Path
 from statistics import fmean, median
 from typing import NamedTuple
 
 from tallynet.html_templates import load_template
-from tallynet.report.charts import METHOD_STYLES, render_charts
 from tallynet.report.results import Report
+from tallynet.report.styles import METHOD_STYLES
 from tallynet.runtime.documents import encode_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 
@@ -41,6 +43,15 @@ def compute_costs(report: Report) -> Costs:
     )
 
 
+def _render_charts(report: Report) -> Sequence[object]:
+    """Return no chart without the extra `plots`."""
+    if find_spec("matplotlib") is None:
+        return []
+    from tallynet.report.charts import render_charts
+
+    return render_charts(report)
+
+
 def write_report(report: Report, output_directory: Path) -> Path:
     """Write both files, and return the path of the page."""
     replace_file(output_directory / "report.json", encode_document(report), PUBLIC_FILE_MODE)
@@ -48,7 +59,7 @@ def write_report(report: Report, output_directory: Path) -> Path:
     page = template.render(
         report=report,
         costs=compute_costs(report),
-        charts=render_charts(report),
+        charts=_render_charts(report),
         methods=METHOD_STYLES,
         tests=TEST_LABELS,
     )

@@ -24,6 +24,7 @@ from tallynet.runtime.files import (
     sync_tree,
 )
 from tallynet.runtime.keys import derive_peer_public_key
+from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.witness import WITNESS_NAME
 
 CONFIG_FORMAT_VERSION = 1
@@ -69,6 +70,7 @@ class PeerDirectory:
     genesis: Genesis = field(repr=False)
     genesis_digest: bytes
     contacts: tuple[Member, ...] = field(repr=False)  # peers that have joined since the genesis
+    listen_options: ListenOptions = field(default_factory=ListenOptions)  # of this process
 
     @property
     def state_path(self) -> Path:

@@ -102,7 +102,10 @@ class Driver(PeerDriver):
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
-        await self.transport.start(self.directory.config.listen_port)
+        directory = self.directory
+        await self.transport.start(
+            directory.config.listen_port, directory.listen_options.peer_address
+        )
         self.schedule_flush()
         self._watch_files()
 

@@ -68,7 +68,8 @@ def find_own_addresses(member: Member, members: Iterable[Member]) -> list[str]:
     if not (addresses := list(filter(is_local_address, addresses))):
         raise OperatorError(
             f"{prefix}: host {member.host} is not an address of this machine; "
-            "select this machine's peers with `cluster start --host`"
+            "select this machine's peers with `cluster start --host`, or bind another address with "
+            "`peer run --listen`"
         )
     if all(map(is_loopback_host, addresses)) and (host := _find_remote_host(member, members)):
         raise OperatorError(

@@ -6,6 +6,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from tallynet.runtime.listen_options import ListenOptions
+
 # NumPy's BLAS reads these when it is imported. It would otherwise start one thread per core, each
 # of which spins for some time: 2 s of CPU in all on 32 cores.
 _THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
@@ -24,11 +26,11 @@ def optimize_imports() -> Iterator[None]:
         gc.enable()
 
 
-def run_peer(directory: Path) -> None:
+def run_peer(directory: Path, listen_options: ListenOptions) -> None:
     """Run the peer in `directory` until SIGTERM or SIGINT.
 
     Raises `OperatorError` if it cannot start, and `SystemExit` after logging an internal error.
     """
     with optimize_imports():
         from tallynet.runtime.service import serve_peer
-    serve_peer(directory)
+    serve_peer(directory, listen_options)

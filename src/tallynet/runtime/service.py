@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import gc
 import os
 import signal
@@ -19,6 +20,7 @@ from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavai
 from tallynet.runtime.descriptors import raise_descriptor_limit
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
 from tallynet.runtime.driver import WRITE_RETRY_SECONDS, Driver
+from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
 from tallynet.runtime.signals import was_interrupted
 from tallynet.runtime.state_directory import open_storage
@@ -28,8 +30,10 @@ from tallynet.runtime.storage import Storage
 FILE_DESCRIPTOR_COUNT = 8_192
 
 
-def serve_peer(path: Path) -> None:
-    directory = load_peer_directory(path)
+def serve_peer(path: Path, listen_options: ListenOptions) -> None:
+    directory = dataclasses.replace(load_peer_directory(path), listen_options=listen_options)
+    if listen_options.peer_address is not None and not directory.config.member.is_dialable:
+        raise OperatorError(f"--listen is given, but the peer of {path} accepts no connections")
     configure_logging(directory.config.member.index)
     raise_descriptor_limit(FILE_DESCRIPTOR_COUNT)
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them

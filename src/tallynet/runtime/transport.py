@@ -26,8 +26,9 @@ from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.event_loop import start_server
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
-from tallynet.runtime.hosts import find_own_addresses, is_loopback_host
+from tallynet.runtime.hosts import find_own_addresses, is_loopback_host, resolve_host
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
+from tallynet.runtime.listen_options import SocketAddress
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
@@ -122,22 +123,27 @@ class Transport:
         self._eviction_timer: asyncio.TimerHandle | None = None
         self._is_suspended = False
 
-    async def start(self, listen_port: int | None = None) -> None:
-        member = self.authenticator.member
-        port = listen_port or member.port
-        addresses = find_own_addresses(member, self.authenticator.get_membership().members.values())
-        self._dialer = Dialer(addresses, member.is_dialable)
+    async def start(
+        self, listen_port: int | None = None, bound: SocketAddress | None = None
+    ) -> None:
+        """With `bound`, the registered host can be that of a load balancer."""
+        member, members = self.authenticator.member, self.authenticator.get_membership().members
+        host, port = bound or (member.host, listen_port or member.port)
         try:
+            addresses = (
+                resolve_host(host) if bound else find_own_addresses(member, members.values())
+            )
+            self._dialer = Dialer(addresses, member.is_dialable and bound is None)
             if member.is_dialable:
-                if all(map(is_loopback_host, addresses)) and not is_loopback_host(member.host):
-                    log_warning("listening_on_loopback", host=member.host, address=addresses[0])
+                if all(map(is_loopback_host, addresses)) and not is_loopback_host(host):
+                    log_warning("listening_on_loopback", host=host, address=addresses[0])
                 for address in addresses:
                     self._servers.append(
                         await start_server(lambda: Connection(self), address, port, LISTEN_BACKLOG)
                     )
         except OSError as error:
             raise OperatorError(
-                f"peer {member.index} cannot listen on {member.host}:{port}: {error}"
+                f"peer {member.index} cannot listen on {host}:{port}: {error}"
             ) from error
         if not member.is_dialable:
             self._monitor = monitor = PathMonitor(

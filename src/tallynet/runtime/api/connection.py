@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import traceback
 from collections.abc import Awaitable, Callable
@@ -45,13 +46,20 @@ class _Reservation(NamedTuple):
 class ConnectionGroup:
     """The connections of one server, and the memory that their clients hold."""
 
-    def __init__(self) -> None:
-        self.connections: set[Connection] = set()
+    def __init__(self, max_connection_count: float = math.inf) -> None:
+        self._max_connection_count = max_connection_count
+        self.connections: dict[Connection, None] = {}  # oldest first
         self._bodies: dict[Connection, _Buffer] = {}  # in the order of their latest progress
         self._poll_count = 0  # the clock of stalls, which a blocked event loop does not advance
         self._progress_polls: dict[Connection, int] = {}
         self._start_polls: dict[Connection, int] = {}
         self._reservations: dict[asyncio.Task[Any] | None, _Reservation] = {}  # oldest first
+
+    def add_connection(self, connection: "Connection") -> None:
+        self.connections[connection] = None
+        if len(self.connections) > self._max_connection_count:
+            del self.connections[oldest := next(iter(self.connections))]
+            oldest.abort_transport()
 
     async def wait_for_capacity(self, byte_count: int) -> None:
         """Wait until a response of `byte_count` bytes would disconnect only stalled clients.
@@ -149,11 +157,11 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         # A larger send buffer would hide the progress of a slow reader.
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**17)
-        self._group.connections.add(self)
+        self._group.add_connection(self)
         self.task = start_background_task(self._serve_requests())
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._group.connections.discard(self)
+        self._group.connections.pop(self, None)
         self._group.release_body(self)
         self.task.cancel()
         del self.task  # its traceback refers to this object, and to the body of a response

@@ -1,14 +1,19 @@
 """The Prometheus exposition of a peer. Values are read at scrape time, so events cost nothing."""
 
+import functools
+import importlib.metadata
+import shutil
 from collections.abc import Iterator
+from pathlib import Path
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import Cause
+from tallynet.protocol.messages.frames import WIRE_VERSION
 from tallynet.runtime.driver import Driver
 from tallynet.tally.accuracy import FleetAccuracy
 
@@ -20,6 +25,20 @@ def render_metrics(driver: Driver) -> bytes:
     return generate_latest(registry)
 
 
+@functools.cache
+def _describe_build() -> dict[str, str]:
+    return {"version": importlib.metadata.version("tallynet"), "wire_version": str(WIRE_VERSION)}
+
+
+def _measure_disk(state_path: Path) -> tuple[int, int] | None:
+    """Return the total and the free bytes, or None if the directory was deleted."""
+    try:
+        usage = shutil.disk_usage(state_path)
+    except FileNotFoundError:
+        return None
+    return usage.total, usage.free
+
+
 class _PeerCollector(Collector):
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
@@ -29,6 +48,7 @@ class _PeerCollector(Collector):
         status, traffic = driver.get_status(), driver.transport.counters
         # Every decision after the first is either a final round or an abort.
         abort_count = max(0, status.height - 2 - status.last_final_round)
+        disk = _measure_disk(driver.directory.state_path)
         gauges = (
             ("ready", "1 if the peer is ready, 0 while it catches up.", status.state == "ready"),
             ("attempt", "Attempt of the open round.", status.attempt),
@@ -52,6 +72,17 @@ class _PeerCollector(Collector):
             ),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
             ("storage_failing", "1 while writes fail.", driver.storage_error is not None),
+            ("disk_size_bytes", "Size of the file system of the state.", disk[0] if disk else None),
+            (
+                "disk_free_bytes",
+                "Bytes that the peer can still write there.",
+                disk[1] if disk else None,
+            ),
+            (
+                "last_decision_timestamp_seconds",
+                "When the newest decision was proposed.",
+                driver.requests.last_decision_time,
+            ),
         )
         counters = (
             ("final_rounds", "Final rounds of the network.", status.last_final_round),
@@ -67,6 +98,7 @@ class _PeerCollector(Collector):
         for name, description, value in gauges:
             if value is not None:
                 yield GaugeMetricFamily(f"tallynet_{name}", description, value)
+        yield InfoMetricFamily("tallynet_build", "The running release.", _describe_build())
         causes = GaugeMetricFamily(
             "tallynet_cause", "1 for the cause for which the round is not final.", labels=["cause"]
         )

@@ -135,6 +135,9 @@ _OPERATIONS = {
         ("timeout",),
     ),
     ("get", "/v1/openapi.json"): _Operation("Get this description.", {200: dict}, {}),
+    ("get", "/healthz"): _Operation(
+        "Whether the peer is ready.", {200: "text/plain"}, {503: "catching_up"}
+    ),
     ("get", "/metrics"): _Operation(
         "Get Prometheus metrics.", {200: "text/plain"}, {503: "unavailable"}
     ),

@@ -19,21 +19,38 @@ class Route(NamedTuple):
     handler: Callable[[Request], Awaitable[Response]]
 
 
-class Router:
+class RouteTable:
     """Each path has one method."""
+
+    def __init__(self, routes: Iterable[Route]) -> None:
+        self._routes = [(_compile_path(route.path), route) for route in routes]
+
+    async def handle_request(self, request: Request) -> Response:
+        for pattern, route in self._routes:
+            if match := pattern.fullmatch(request.path):
+                if request.method != route.method:
+                    message = f"the method is {request.method}; expected {route.method}"
+                    raise ApiError(405, "method_not_allowed", message, (("Allow", route.method),))
+                request.path_parameters = match.groupdict()
+                return await route.handler(request)
+        message = f"there is no route {request.path[:_QUOTED_PATH_LENGTH]!r}"
+        raise ApiError(404, "unknown_route", message)
+
+
+class Router:
+    """A `RouteTable` for the requests that have a token."""
 
     def __init__(self, routes: Iterable[Route], api_token: str, api_port: int) -> None:
         self._api_port = api_port
         self.listen_time: float | None = None  # on the monotonic clock
         self._expected_token = api_token.encode()
         self._read_token = derive_read_token(api_token).encode()
-        self._routes = [(_compile_path(route.path), route) for route in routes]
+        self._table = RouteTable(routes)
 
     async def handle_request(self, request: Request) -> Response:
         try:
             self._check_token(request)
-            route, request.path_parameters = self._find_route(request)
-            return await route.handler(request)
+            return await self._table.handle_request(request)
         except ApiError as error:
             return error.build_response()
 
@@ -55,16 +72,6 @@ class Router:
         age = 0.0 if self.listen_time is None else time.monotonic() - self.listen_time
         tokens = (self._expected_token, self._read_token)
         return ((PROOF_HEADER, build_proof(tokens, challenge, age)),)
-
-    def _find_route(self, request: Request) -> tuple[Route, dict[str, str]]:
-        for pattern, route in self._routes:
-            if match := pattern.fullmatch(request.path):
-                if request.method != route.method:
-                    message = f"the method is {request.method}; expected {route.method}"
-                    raise ApiError(405, "method_not_allowed", message, (("Allow", route.method),))
-                return route, match.groupdict()
-        message = f"there is no route {request.path[:_QUOTED_PATH_LENGTH]!r}"
-        raise ApiError(404, "unknown_route", message)
 
 
 def _compile_path(path: str) -> re.Pattern[str]:

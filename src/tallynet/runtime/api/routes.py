@@ -18,7 +18,6 @@ from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.runtime.api.bodies import (
     BINARY_TYPE,
     MESSAGEPACK_TYPE,
-    PROMETHEUS_TYPE,
     Acknowledgement,
     MembershipRequest,
     PeerStatus,
@@ -91,7 +90,6 @@ class Routes:
             Route("POST", "/v1/membership", self.post_membership),
             Route("POST", "/v1/membership/cancel", self.cancel_removals),
             Route("GET", "/v1/openapi.json", self.get_openapi),
-            Route("GET", "/metrics", self.get_metrics),
         ]
 
     async def get_status(self, _: Request) -> Response:
@@ -307,15 +305,6 @@ class Routes:
 
     async def get_openapi(self, _: Request) -> Response:
         return build_json_response(build_openapi_document())
-
-    async def get_metrics(self, _: Request) -> Response:
-        # Imported on first use, so that a peer that nobody scrapes starts sooner and is smaller.
-        try:
-            from tallynet.runtime.api.metrics import render_metrics
-
-            return Response(render_metrics(self._driver), PROMETHEUS_TYPE)
-        except OSError as error:  # the process has no free file descriptor
-            raise ApiError(503, "unavailable", f"cannot read the metrics: {error}") from error
 
     def _check_permission(self, round_number: int, text: str | None) -> TallyPermission | None:
         try:
