@@ -32,3 +32,17 @@ its database by itself would end that without the operator. That was not built: 
 `test_answer_of_another_wiped_server_does_not_make_a_phone_the_source`,
 `test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead` and `test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery`.
 With a cut of 30 s, the first is expected to fail.
+
+## Second fix
+
+A peer whose disk was empty, and whose chain no quorum has confirmed since, now does what the manual said: once it is `diverged`, it moves its database to
+`damaged-N/` and starts again. Such a disk has only what other peers have sent it, and its peer counts as wiped already, so no data is deleted on another
+chain's word. It does that once in each process; between two running chains it would otherwise loop, and hide `diverged` from the operator.
+
+| option | why not |
+| --- | --- |
+| Any peer that verifies the other chain's signed recovery order moves its `state/` aside | An order names no chain, and can be signed and never used. It needs a message across chains, and a phone would drop the last copy of final rounds. |
+| A wiped server never follows a phone while a server is silent | The phones may have the last copy, and the silent servers may be dead. |
+
+The simulator's peers do not restart themselves, so the expected failure became `test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_chain`,
+and `test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone` on real peers.

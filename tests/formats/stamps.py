@@ -2,16 +2,8 @@
 
 import contextlib
 
-import msgspec
-
 from tallynet.runtime.commit_marker import STAMP_NAME
-from tallynet.runtime.database import (
-    DATABASE_NAME,
-    HEADER_KEY,
-    SELECT_ROW,
-    connect_database,
-    write_rows,
-)
+from tallynet.runtime.database import DATABASE_NAME, connect_database, replace_stamp
 
 
 def restamp_peers(directory):
@@ -24,10 +16,7 @@ def restamp_peers(directory):
         status = stamp_path.stat()
         # The read-only connection is closed last, so the WAL stays as the release has left it.
         with (
-            contextlib.closing(connect_database(path, is_writable=False)) as reader,
+            contextlib.closing(connect_database(path, is_writable=False)),
             contextlib.closing(connect_database(path, is_writable=True)) as writer,
-            writer,
         ):
-            header = msgspec.msgpack.decode(reader.execute(SELECT_ROW, HEADER_KEY).fetchone()[-1])
-            header["stamp"] = f"{status.st_ino} {status.st_ctime_ns} 0 {path.stat().st_ino}"
-            write_rows(writer.cursor(), [(HEADER_KEY, msgspec.msgpack.encode(header))])
+            replace_stamp(writer, f"{status.st_ino} {status.st_ctime_ns} 0 {path.stat().st_ino}")

@@ -9,7 +9,14 @@ from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import build_loopback_roster
 from tallynet.protocol.genesis import Settings
-from tests.cluster.support import CLASS_COUNT, HANG_TIMEOUT_SECONDS, PROBE_COUNT, wait_until
+from tests.cluster.support import (
+    CLASS_COUNT,
+    HANG_TIMEOUT_SECONDS,
+    PROBE_COUNT,
+    read_state,
+    run_command,
+    wait_until,
+)
 from tests.operations.test_restores import Network
 
 
@@ -72,6 +79,35 @@ def test_copy_of_one_identity_restarts_a_fleet_that_has_lost_every_server(start_
     network.recover(0, *options)
     network.run_round([0, *range(3, 10)], 2, 2)
     assert network.read_label(0, 1) == 1
+
+
+def test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone(start_fleet, tmp_path):
+    """ops-62."""
+    network, servers = start_fleet(3, 4), range(3)
+    for index in servers:
+        run_command("peer", "backup", network.get_path(index), tmp_path / str(index))
+    network.run_round(range(4), 2, 2)
+    network.stop_peers(range(4))
+    for index in servers:
+        shutil.rmtree(network.get_path(index))
+        (tmp_path / str(index)).rename(network.get_path(index))
+    network.start_peers(servers, is_ready=False)
+    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
+    network.recover(0, "--after-round=1")
+    network.run_round(servers, 2, 3)
+    network.run_round(servers, 3, 3)
+    network.stop_peers(servers)
+    shutil.rmtree(network.get_path(0) / "state")
+    network.start_peers([0, 3], is_ready=False)
+    wait_until(
+        lambda: network.clients[0].get_status().height == network.clients[3].get_status().height
+    )
+
+    network.start_peers([1, 2])
+
+    wait_until(lambda: read_state(network.clients[0]) == "ready")
+    assert network.read_label(0, 2) == 3
+    assert (network.get_path(0) / "state/damaged-1/peer.sqlite").exists()
 
 
 def test_labels_and_tally_survive_two_of_three_disks(start_fleet):

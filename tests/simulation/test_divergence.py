@@ -9,7 +9,6 @@ from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.scenario import build_member
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     count_sent_messages,
     get_status,
@@ -144,21 +143,7 @@ def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
     assert get_status(simulation, 0).cause == "no_quorum"
 
 
-@pytest.mark.parametrize(
-    "cut_seconds",
-    [
-        1,
-        pytest.param(
-            30,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=ViolationError,
-                reason="ops-62: a wiped peer that suspects all servers follows any phone",
-            ),
-        ),
-    ],
-)
-def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(cut_seconds):
+def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first():
     simulation = start_three_servers_and_a_phone()
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([0, 3])
@@ -167,7 +152,7 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
     simulation.start_peers([0])
     process = start_diverged_process(simulation, 3)
     simulation.nodes[0].process.receive_frame(3, [Ping(process.peer.requests.get_status().height)])
-    simulation.scheduler.advance_time(cut_seconds)
+    simulation.scheduler.advance_time(1)
     simulation.network.cuts.remove(cut)
 
     simulation.scheduler.advance_time(60)
@@ -176,6 +161,30 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
     assert (
         simulation.nodes[0].process.peer.requests.read_decision(decision.height) == decision.encoded
     )
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
+def test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_chain(is_empty):
+    """ops-62: a wiped server that suspects all servers follows any phone."""
+    simulation = start_three_servers_and_a_phone()
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([0, 3])
+    cut = simulation.cut_off_peers([0, 3])
+    if is_empty:
+        simulation.wipe_peer(0)
+    server, phone = (start_diverged_process(simulation, peer) for peer in (0, 3))
+    height = phone.peer.requests.get_status().height
+    server.receive_frame(3, [Ping(height)] if is_empty else [])
+    simulation.scheduler.advance_time(30)
+    assert server.peer.requests.get_status().height == height
+    assert not server.peer.has_fetched_other_chain
+    simulation.network.remove_cut(cut)
+
+    simulation.scheduler.advance_time(60)
+
+    assert server.peer.is_diverged
+    assert server.peer.has_fetched_other_chain == is_empty
+    assert not phone.peer.has_fetched_other_chain
 
 
 def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():

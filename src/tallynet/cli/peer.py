@@ -13,7 +13,7 @@ _PEER_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 
 @click.group()
 def peer() -> None:
-    """Run one peer."""
+    """Run or back up one peer."""
 
 
 @peer.command("run")
@@ -41,6 +41,21 @@ def peer() -> None:
 def run_in_foreground(peer_directory: Path, **listen_options: Any) -> None:
     """Run the peer of PEER_DIRECTORY in the foreground, until SIGTERM or Ctrl-C."""
     run_peer(peer_directory, ListenOptions(**listen_options))
+
+
+@peer.command("backup")
+@click.argument("peer_directory", type=_PEER_DIRECTORY)
+@click.argument("output_directory", type=click.Path(path_type=Path))
+def write_backup(peer_directory: Path, output_directory: Path) -> None:
+    """Copy PEER_DIRECTORY to the new OUTPUT_DIRECTORY, consistently even while its peer runs.
+
+    The copy has the peer's private key. It counts as a lost disk when it is restored.
+    """
+    # This module imports NumPy, which `run_peer` configures first.
+    from tallynet.runtime.backup import back_up_peer
+
+    back_up_peer(peer_directory, output_directory)
+    click.echo(f"Backed up {peer_directory} to {output_directory}.")
 
 
 @peer.command("read-token")

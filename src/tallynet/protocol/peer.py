@@ -383,6 +383,11 @@ class Peer:
         return self._conflicts.is_diverged
 
     @property
+    def has_fetched_other_chain(self) -> bool:
+        """Whether the disk is diverged, and has only what other peers have sent it."""
+        return self._freshness.is_disk_unconfirmed and self._conflicts.is_diverged
+
+    @property
     def lacks_quorum(self) -> bool:
         return self._heartbeats.lacks_quorum
 

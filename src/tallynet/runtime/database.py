@@ -213,6 +213,16 @@ def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> N
             cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))
 
 
+def replace_stamp(connection: sqlite3.Connection, stamp: str) -> None:
+    """Commit the header with another `stamp`. Its format and its commit count stay."""
+    if (row := connection.execute(SELECT_ROW, HEADER_KEY).fetchone()) is None:
+        raise DatabaseDamagedError("the header row is missing")
+    verify_row(row)
+    content = msgspec.msgpack.encode(msgspec.msgpack.decode(row[-1]) | {"stamp": stamp})
+    with connection:
+        write_rows(connection.cursor(), [(HEADER_KEY, content)])
+
+
 def erase_free_pages(cursor: sqlite3.Cursor) -> None:
     """Overwrite the pages that formats 1 to 3 have freed, by filling and freeing them again."""
     (page_bytes,) = cursor.execute("PRAGMA page_size").fetchone()

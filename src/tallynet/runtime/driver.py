@@ -22,6 +22,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
 from tallynet.runtime.directory import PeerDirectory
@@ -42,10 +43,17 @@ GARBAGE_COLLECTION_DELAY_SECONDS = 0.8
 _MAX_TIMER_SECONDS = 3_600.0
 
 
+class AbandonedChainError(Exception):
+    """The peer can join the servers' chain only with an empty database."""
+
+
 class Driver(PeerDriver):
     """Owns the `Peer` of this process. After any exception from it, no effect is carried out."""
 
-    def __init__(self, directory: PeerDirectory, storage: Storage) -> None:
+    def __init__(
+        self, directory: PeerDirectory, storage: Storage, may_discard: bool = False
+    ) -> None:
+        """`may_discard`: stop with `AbandonedChainError` if the peer should fetch another chain."""
         genesis, member = directory.genesis, directory.config.member
         self.directory = directory
         seed = secrets.randbits(128)
@@ -90,7 +98,10 @@ class Driver(PeerDriver):
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
         self._storage = storage
+        self._may_discard = may_discard
         self._contact_writer = ContactWriter(directory)
+        retained_round_count = genesis.settings.retained_round_count
+        self._archive_cleaner = ArchiveCleaner(directory.state_path, retained_round_count)
         self._is_flush_scheduled = False
         self._is_collection_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -115,6 +126,7 @@ class Driver(PeerDriver):
         self.stopped.set_result(error)
         self.transport.close()
         self._contact_writer.close()
+        self._archive_cleaner.close()
         if self._timer is not None:
             self._timer.cancel()
 
@@ -328,6 +340,8 @@ class Driver(PeerDriver):
             log_warning("chain_conflict", remote=peer)
         if is_diverged and not was_diverged:
             log_warning("chain_diverged", reason=DIVERGENCE_REASON)
+        if self._may_discard and self.peer.has_fetched_other_chain:
+            raise AbandonedChainError("it was empty, and has fetched a chain that the servers lack")
 
     def _handle_state_change(self) -> None:
         # While a network starts, its quorum is missing as a matter of course.
@@ -341,6 +355,8 @@ class Driver(PeerDriver):
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])
+            if self.is_ready:
+                self._archive_cleaner.handle_ready_state(self.peer.last_final_round)
             if not self._is_collection_scheduled:
                 self._is_collection_scheduled = True
                 self._loop.call_later(GARBAGE_COLLECTION_DELAY_SECONDS, self._collect_garbage)

@@ -19,11 +19,11 @@ from tallynet.runtime.api.application import serve_api
 from tallynet.runtime.database import DatabaseDamagedError, Owner, StorageUnavailableError
 from tallynet.runtime.descriptors import raise_descriptor_limit
 from tallynet.runtime.directory import PeerDirectory, load_peer_directory, lock_peer_directory
-from tallynet.runtime.driver import WRITE_RETRY_SECONDS, Driver
+from tallynet.runtime.driver import WRITE_RETRY_SECONDS, AbandonedChainError, Driver
 from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.logs import configure_logging, log_exception, log_info, log_warning
 from tallynet.runtime.signals import was_interrupted
-from tallynet.runtime.state_directory import open_storage
+from tallynet.runtime.state_directory import open_storage, reset_database
 from tallynet.runtime.storage import Storage
 
 # The default soft limit, 256 on macOS and 1,024 on Linux, is below the transport's bounds.
@@ -70,10 +70,16 @@ async def serve_until_cancelled(
     owner = Owner(directory.genesis_digest, directory.config.member.index)
     locked_state = directory.path.stat()
     storage = _open_witnessed_storage(directory, owner, 0)
+    may_discard = True  # once, so that a peer between two running chains reports `diverged`
     while True:
         try:
             with contextlib.closing(storage):
-                await _serve_storage(directory, storage, report_start)
+                await _serve_storage(directory, storage, report_start, may_discard)
+        except AbandonedChainError as error:
+            may_discard = False
+            with contextlib.suppress(StorageUnavailableError):  # the next call reports it
+                reset_database(directory.state_path, owner, str(error))
+                storage.commit_count = 0
         except (DatabaseDamagedError, StorageUnavailableError) as error:
             # The next `Peer` has a new seed and only what the disk holds, like a new process.
             log_warning("storage_unavailable", reason=str(error))
@@ -105,10 +111,10 @@ async def _reopen_storage(
 
 
 async def _serve_storage(
-    directory: PeerDirectory, storage: Storage, report_start: Callable[[], None]
+    directory: PeerDirectory, storage: Storage, report_start: Callable[[], None], may_discard: bool
 ) -> None:
     """Run one `Peer` until it stops, fails or this task is cancelled."""
-    config, driver = directory.config, Driver(directory, storage)
+    config, driver = directory.config, Driver(directory, storage, may_discard)
 
     def handle_loop_exception(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         driver.stop(context.get("exception") or RuntimeError(context["message"]))

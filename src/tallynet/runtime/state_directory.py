@@ -51,9 +51,7 @@ def open_storage(state_path: Path, owner: Owner, commit_count: int = 0) -> Stora
             _install_replacement(state_path, "a repair was interrupted")
         else:
             log_warning("database_missing", path=str(path))
-            _create_incomplete_file(state_path, build_database_image(owner, WriteBatch({}, {})))
-            (state_path / _INCOMPLETE_NAME).rename(state_path / _REPLACEMENT_NAME)
-            _install_replacement(state_path, f"{DATABASE_NAME} is missing, but its WAL is not")
+            reset_database(state_path, owner, f"{DATABASE_NAME} is missing, but its WAL is not")
             commit_count = 0
         with contextlib.suppress(DatabaseDamagedError, StorageUnavailableError):
             return Storage(path, owner, commit_count)
@@ -79,6 +77,15 @@ def archive_database(state_path: Path) -> None:
             contextlib.closing(sqlite3.connect(staging_path / DATABASE_NAME)) as target,
         ):
             source.backup(target)
+
+
+def reset_database(state_path: Path, owner: Owner, reason: str) -> None:
+    """Create an empty database. Any other, which must be closed, moves to a new damaged-N."""
+    with translate_errors(state_path / DATABASE_NAME):
+        _create_incomplete_file(state_path, build_database_image(owner, WriteBatch({}, {})))
+        (state_path / _INCOMPLETE_NAME).rename(state_path / _REPLACEMENT_NAME)
+        sync_directory(state_path)
+        _install_replacement(state_path, reason)
 
 
 def _find_archive_path(state_path: Path) -> Path:

@@ -30,3 +30,4 @@ class DiskRecord(Struct, frozen=True, array_like=True):
     copied_height: int = 0
     confirmed_height: int = 0
     is_restored: bool = False  # whether a copy or a restore is why the peer last counted as wiped
+    is_unconfirmed: bool = False  # it was empty, and no quorum has confirmed its chain since

@@ -64,7 +64,10 @@ class Freshness:
         # A decision at this height does not follow the others, so the disk is a mixture of two.
         is_mixed = disk.read_row(Key(Table.DECISION, get_height())) is not None
         if row is None:
-            self._write_record(is_restored=False)
+            is_empty = get_height() == BOOTSTRAP_HEIGHT and not is_mixed and record_row is None
+            self._write_record(
+                is_restored=False, is_unconfirmed=is_empty or self.is_disk_unconfirmed
+            )
         elif origin is DiskOrigin.RESTORED or is_mixed:
             self._record_restore(UNBOUNDED_HEIGHT)
         elif self._record.copied_height > self._wiped_height:
@@ -85,6 +88,10 @@ class Freshness:
     @property
     def has_proof(self) -> bool:
         return self._undecided_height < math.inf
+
+    @property
+    def is_disk_unconfirmed(self) -> bool:
+        return self._record.is_unconfirmed
 
     def get_acceptor_status(self, height: int) -> AcceptorStatus:
         if height > self._undecided_height:
@@ -140,6 +147,7 @@ class Freshness:
         if height < self._wiped_height:
             self._wiped_height = height
             self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))
+            self._write_record(is_unconfirmed=False)
             self._disk.request_sync()
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)

@@ -1,0 +1,82 @@
+"""A consistent copy of a peer directory, whether or not its peer runs."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+
+from tallynet.errors import OperatorError
+from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
+from tallynet.runtime.commit_marker import UNMATCHED_STAMP
+from tallynet.runtime.database import (
+    DATABASE_NAME,
+    DatabaseDamagedError,
+    Owner,
+    StorageUnavailableError,
+    connect_database,
+    replace_stamp,
+    translate_errors,
+)
+from tallynet.runtime.directory import (
+    CONFIG_NAME,
+    CONTACTS_NAME,
+    GENESIS_NAME,
+    KEY_NAME,
+    STATE_NAME,
+    load_peer_directory,
+)
+from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, create_file, stage_directory
+from tallynet.runtime.storage import Storage
+
+
+def back_up_peer(peer_path: Path, output_directory: Path) -> None:
+    """Write a peer directory that has every commit from before this call, and counts as wiped.
+
+    `output_directory` gets its content only once that is verified and durable. The peer must not
+    run in this process, since closing a second descriptor of a file releases SQLite's locks.
+    """
+    directory = load_peer_directory(peer_path)
+    owner = Owner(directory.genesis_digest, directory.config.member.index)
+    source = directory.state_path / DATABASE_NAME
+    if not source.exists():
+        raise OperatorError(f"{source} does not exist, so there is no state to back up")
+    with stage_directory(output_directory) as staging_path:
+        for name in (CONFIG_NAME, KEY_NAME, GENESIS_NAME, CONTACTS_NAME):
+            if name != CONTACTS_NAME or (peer_path / name).exists():
+                shutil.copy(peer_path / name, staging_path / name)
+        (staging_path / STATE_NAME).mkdir(PRIVATE_DIRECTORY_MODE)
+        destination = staging_path / STATE_NAME / DATABASE_NAME
+        commit_count = _read_commit_count(source)
+        try:
+            _copy_database(source, destination)
+            asyncio.run(_verify_database(destination, owner, commit_count))
+        except DatabaseDamagedError as error:
+            raise OperatorError(
+                f"{source} is damaged: {error}. Restart the peer, which repairs it, and repeat "
+                "this command once it is ready"
+            ) from error
+        except StorageUnavailableError as error:
+            raise OperatorError(f"cannot write a backup to {output_directory}: {error}") from error
+
+
+def _read_commit_count(path: Path) -> int:
+    with contextlib.suppress(FileNotFoundError), get_counter_path(path).open("rb") as file:
+        return read_commit_record(file.fileno()).commit_count
+    return 0
+
+
+def _copy_database(source_path: Path, destination_path: Path) -> None:
+    """One read transaction copies all pages. It delays the peer's checkpoints, and no commit."""
+    create_file(destination_path, b"")
+    with (
+        translate_errors(source_path),
+        contextlib.closing(connect_database(source_path, is_writable=False)) as source,
+        contextlib.closing(connect_database(destination_path, is_writable=True)) as destination,
+    ):
+        source.backup(destination)
+        replace_stamp(destination, UNMATCHED_STAMP)
+
+
+async def _verify_database(path: Path, owner: Owner, commit_count: int) -> None:
+    """Check the copy as a starting peer does. `Storage` needs an event loop."""
+    Storage(path, owner, commit_count).close()

@@ -1,0 +1,130 @@
+"""`tallynet peer backup`, and copies of a running peer that other tools have torn (disk-190)."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+import stat
+import sys
+
+import pytest
+
+from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
+from tallynet.protocol.environment.disk_record import DiskOrigin
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.runtime import host_record
+from tallynet.runtime.commit_counter import CommitRecord, write_commit_record
+from tallynet.runtime.database import Owner
+from tallynet.runtime.directory import load_peer_directory
+from tallynet.runtime.state_directory import open_storage
+from tests.cluster.support import run_command
+from tests.runtime.databases import write_batch
+from tests.runtime.support import run_async
+
+KEYS = [Key(Table.ACCEPTOR, number) for number in range(8)]
+VALUE_WORD_COUNT = 25_000  # the WAL is folded into the main file after every third commit
+
+
+@pytest.fixture
+def peer_path(create_stopped_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(host_record, "HOST_DIRECTORY", tmp_path / "absent")
+    cluster = create_stopped_cluster(1)
+    return cluster.get_peer_directory(cluster.peers[0])
+
+
+@contextlib.contextmanager
+def open_peer(path):
+    directory = load_peer_directory(path)
+    owner = Owner(directory.genesis_digest, directory.config.member.index)
+    with contextlib.closing(open_storage(directory.state_path, owner)) as storage:
+        storage.attach_witness(directory.config.member, directory.private_key)
+        yield storage
+
+
+def encode_version(version):
+    return version.to_bytes(8) * VALUE_WORD_COUNT
+
+
+async def write_version(storage, version):
+    await write_batch(storage, WriteBatch(dict.fromkeys(KEYS, encode_version(version)), {}))
+
+
+async def store_versions(peer_path, count):
+    with open_peer(peer_path) as storage:
+        for version in range(1, count + 1):
+            await write_version(storage, version)
+
+
+@run_async
+async def test_backup_during_commits_and_checkpoints_is_one_whole_recent_commit(
+    peer_path, tmp_path
+):
+    output_path = tmp_path / "backup"
+    with open_peer(peer_path) as storage:
+        await write_version(storage, 1)
+        command = (sys.executable, "-m", "tallynet", "peer", "backup", peer_path, output_path)
+        process = await asyncio.create_subprocess_exec(*command)
+        first_version = 1
+        for version in itertools.count(2):
+            if process.returncode is not None:
+                break
+            await write_version(storage, version)
+            if not output_path.exists() and not list(tmp_path.glob(".backup.*")):
+                first_version = version
+    assert process.returncode == 0
+    assert stat.S_IMODE(output_path.stat().st_mode) == 0o700
+    with open_peer(output_path) as backup:
+        assert backup.origin is DiskOrigin.RESTORED
+        assert backup.commit_count >= first_version
+        assert set(map(backup.read_row, KEYS)) == {encode_version(backup.commit_count)}
+    assert not list(output_path.glob("state/damaged-*"))
+
+
+def test_backup_of_a_peer_that_has_never_run_counts_as_wiped(peer_path, tmp_path):
+    async def read_origin(path):
+        with open_peer(path) as storage:
+            return storage.origin
+
+    run_command("peer", "backup", peer_path, tmp_path / "backup")
+    assert asyncio.run(read_origin(tmp_path / "backup")) is DiskOrigin.RESTORED
+    assert asyncio.run(read_origin(peer_path)) is DiskOrigin.UNVERIFIED
+
+
+@pytest.mark.parametrize("fault", ["flipped bit", "lost commit", "no database", "used output"])
+def test_failed_backup_leaves_no_output(peer_path, tmp_path, fault):
+    asyncio.run(store_versions(peer_path, 1))
+    path, message = peer_path / "state/peer.sqlite", "is damaged"
+    (output_path := tmp_path / "backup").mkdir()
+    if fault == "flipped bit":
+        path.write_bytes(path.read_bytes().replace((1).to_bytes(8) * 9, bytes(72), 1))
+    elif fault == "lost commit":
+        with open(f"{path}-commits", "r+b") as file:
+            write_commit_record(file.fileno(), CommitRecord(2))
+    elif fault == "no database":
+        shutil.rmtree(path.parent)
+        message = "no state to back up"
+    else:
+        (output_path / "earlier").touch()
+        message = "not an empty directory"
+    names = sorted(output_path.iterdir())
+    assert message in run_command("peer", "backup", peer_path, output_path, exit_code=1)
+    assert sorted(output_path.iterdir()) == names
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+@pytest.mark.parametrize("old_name", ["peer.sqlite", "peer.sqlite-wal", "peer.sqlite-commits"])
+@run_async
+async def test_torn_copy_counts_as_wiped(peer_path, tmp_path, old_name, is_in_place):
+    """One file is from before a checkpoint, and the others are from after it."""
+    with open_peer(peer_path) as storage:
+        await write_version(storage, 1)
+        old_content = (peer_path / "state" / old_name).read_bytes()
+        for version in range(2, 6):
+            await write_version(storage, version)
+        torn_path = shutil.copytree(peer_path, tmp_path / "torn")
+        (torn_path / "state" / old_name).write_bytes(old_content)
+        await write_version(storage, 6)
+    if is_in_place:
+        torn_path = shutil.copytree(torn_path, peer_path, dirs_exist_ok=True)
+    with open_peer(torn_path) as storage:
+        assert storage.origin is DiskOrigin.RESTORED or storage.read_row(WIPED_HEIGHT_KEY) is None
