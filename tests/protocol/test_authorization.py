@@ -219,10 +219,11 @@ def test_phone_gets_only_a_complete_tally_and_only_with_any_needed_permission(mi
 
 
 def test_server_gets_no_part_of_a_tally_without_the_permission():
+    """Until the tally is stored, its fold may need the counts of single cells to be merged."""
     simulation = start_two_cells(minimum_label_votes=3)
     epoch, (receiver, senders) = simulation.chain.epoch, find_roles(simulation)
     run_round(simulation, range(PEER_COUNT))
-    request = TaskRequest(epoch.height + 1, epoch.height, build_edge(epoch, 0), NO_PEERS, 1, True)
+    request = TaskRequest(epoch.height + 1, epoch.height, build_edge(epoch, 1), NO_PEERS, 1, True)
 
     assert not list_replies(simulation, senders["other_holder"], receiver, request, TaskResult)
 

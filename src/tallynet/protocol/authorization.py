@@ -179,7 +179,7 @@ class Sender:
         plan = find_tally_plan(authorizer.chain, self._epoch, message.batch_checksum)
         if plan is None or not plan.is_valid_edge(edge):
             return False
-        if plan.is_final:
+        if plan.is_final and not (plan.is_needed_by_fold(edge) and permission is None):
             if not authorizer.is_tally_permitted(self._epoch.round_number, permission):
                 return False
             if plan.graph.is_complete(edge.task) and (

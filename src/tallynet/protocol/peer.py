@@ -79,6 +79,7 @@ from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.tallying.stored_sums import UnavailableBlobs
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
@@ -150,7 +151,15 @@ class Peer:
         )
         self._labels = LabelStore(environment, detector, disk, history)
         self._height_states = HeightStates(
-            environment, detector, self._tunnels, disk, random, history, self._labels, is_tally_lost
+            environment,
+            detector,
+            self._tunnels,
+            disk,
+            random,
+            history,
+            self._labels,
+            UnavailableBlobs(),
+            is_tally_lost,
         )
         self._authorizer = Authorizer(
             genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch

@@ -1,17 +1,21 @@
 """Which tasks exist for a height, and who runs them. Requesters and receivers both follow this.
 
-The current height and a final one have the tasks of their `Final`. Each batch of a round's ledger
-has the COUNT and MERGE tasks of its height's layout, whose outputs only SUM executors may request.
-Votes that the ledger does not list have no tasks: two attempts can differ by one vote.
+The current height has the tasks of its `Final`, and a final height also those of its fold. Any
+other height of the open attempt has a fold of the ledger that follows it. Each batch of a round's
+ledger has the COUNT and MERGE tasks of its height's layout, whose outputs only SUM executors may
+request. Votes that the ledger does not list have no tasks: two attempts can differ by one vote.
 """
 
 import bisect
 from collections.abc import Iterator
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.placement.placement import mix_integers
 from tallynet.protocol.placement.task_graph import (
+    CELL_KINDS,
+    FOLD_KINDS,
     Edge,
     Task,
     TaskGraph,
@@ -20,24 +24,30 @@ from tallynet.protocol.placement.task_graph import (
     list_sum_bounds,
 )
 from tallynet.protocol.records.batch import Batch
-from tallynet.protocol.records.ledger import Ledger
+from tallynet.protocol.records.ledger import Ledger, apply_decision
 
 
 class TallyPlan:
     """It is valid until the current height ends, if that is its height."""
 
-    def __init__(self, history: History, epoch: Epoch, batch: Batch | None = None) -> None:
+    def __init__(
+        self, history: History, epoch: Epoch, batch: Batch | None, folded: Ledger | None = None
+    ) -> None:
+        """`folded` is the ledger of an open round that follows the decided `epoch`."""
         self._history = history
         self._custody = Custody(history, epoch)
+        self._is_open_fold = folded is not None
         self.epoch = epoch
         self.batch = batch
         self.is_current = epoch.height == history.height
-        self.is_final = batch is None and not self.is_current
-        self.ledger: Ledger | None = None  # whose tally the SUM tasks add
-        if batch is None:
-            self.graph, self.ledger = epoch.graph, epoch.ledger
-        else:
+        self.is_final = batch is None and folded is None and not self.is_current
+        self.ledger = folded  # whose tally the SUM tasks add
+        if batch is not None:
             self.graph = TaskGraph(epoch.settings, epoch.layout, cells=batch.nonempty_cells)
+        elif folded is not None:
+            self.graph = TaskGraph(epoch.settings, epoch.layout, has_sum=True, cells=NO_PEERS)
+        else:
+            self.graph, self.ledger = epoch.graph, epoch.ledger
 
     @property
     def batch_checksum(self) -> int | None:
@@ -48,18 +58,28 @@ class TallyPlan:
         """A listed voter may no longer be registered."""
         return len(self.epoch.registry.members) + (len(self.ledger.voters) if self.ledger else 0)
 
+    @property
+    def needs_fold(self) -> bool:
+        """Whether the height is decided, and some of the votes are not in a recorded sum."""
+        history, round_number = self._history, self.epoch.round_number
+        is_retained = not self.is_current and round_number >= history.first_retained_round
+        return is_retained and bool(history.get_ledger(round_number).batches)
+
     def is_valid_edge(self, edge: Edge) -> bool:
-        graph = self.graph
-        return graph.is_valid_edge(edge) and (
-            self.batch is None or graph.get_kind(edge.task) in (TaskKind.COUNT, TaskKind.MERGE)
-        )
+        """Return whether `edge` exists, and may pass between two peers."""
+        if not self.graph.is_valid_edge(edge):
+            return False
+        kind = self.graph.get_kind(edge.task)
+        if self.batch is not None:
+            return kind in CELL_KINDS
+        return self.needs_fold if kind in FOLD_KINDS else not self._is_open_fold
 
     def iterate_executors(self, task: Task) -> Iterator[int]:
         """Once the height is decided, current peers succeed those that are gone."""
         epoch, graph, layout = self.epoch, self.graph, self._history.epoch.layout
-        yield from graph.iterate_executors(task, epoch.height)
-        if graph.get_kind(task) is TaskKind.LABEL:
-            task = task._replace(stage=task.stage - 1)
+        if not self._is_open_fold:  # otherwise the current SUM executors have its inputs
+            yield from graph.iterate_executors(task, epoch.height)
+        task = graph.find_source(task)
         if graph.get_kind(task) is TaskKind.COUNT:
             yield from self._custody.iterate_successors(epoch.layout.cells[task.group], task.part)
         elif not self.is_current and graph.get_kind(task) is TaskKind.SUM:
@@ -68,13 +88,21 @@ class TallyPlan:
             yield from layout.iterate_workers(mix_integers(*task))
 
     def is_consumer(self, peer: int, edge: Edge) -> bool:
-        """Return whether `peer` may run a task that needs `edge`."""
+        """Return whether `peer` may run a task that needs `edge`. Any server may demand a fold."""
+        if self.graph.get_kind(edge.task) in FOLD_KINDS:
+            return self._history.epoch.is_server(peer)
         if self.batch is not None and self.graph.is_complete(edge.task):
             return self._is_sum_executor(peer, edge)
         return any(
             consumed == edge and peer in self.iterate_executors(consumer)
             for consumer, consumed in self.graph.list_consumers(edge.task)
         )
+
+    def is_needed_by_fold(self, edge: Edge) -> bool:
+        """Return whether `edge` has blob hashes, or a partial tally of an unfinished fold."""
+        if self.graph.get_kind(edge.task) in FOLD_KINDS:
+            return True
+        return not self.graph.is_complete(edge.task) and self.needs_fold
 
     def _is_sum_executor(self, peer: int, edge: Edge) -> bool:
         history, bounds = self._history, list_sum_bounds(self.epoch.settings.probe_count)
@@ -88,11 +116,21 @@ class TallyPlan:
 
 
 def find_tally_plan(history: History, epoch: Epoch, batch_checksum: int | None) -> TallyPlan | None:
-    """Return the plan of the batch that has `batch_checksum`, or else that of the `Final`."""
-    is_last_height = epoch.height == history.get_last_height(epoch.round_number)
-    if batch_checksum is None:
-        return TallyPlan(history, epoch) if is_last_height else None
-    for batch in () if is_last_height else history.get_ledger(epoch.round_number).batches:
-        if batch.height == epoch.height and batch.checksum == batch_checksum:
-            return TallyPlan(history, epoch, batch)
-    return None
+    """Return the plan of the batch that has `batch_checksum`, or else that of the height."""
+    if epoch.height == history.get_last_height(epoch.round_number):
+        return TallyPlan(history, epoch, None) if batch_checksum is None else None
+    newest = history.get_ledger(epoch.round_number)
+    if batch_checksum is not None:
+        batches = (batch for batch in newest.batches if batch.height == epoch.height)
+        batch = next((batch for batch in batches if batch.checksum == batch_checksum), None)
+        return None if batch is None else TallyPlan(history, epoch, batch)
+    if newest.is_final or epoch.height + 1 < history.epoch.attempt_height:
+        return None
+    folded = apply_decision(epoch.ledger, history.get_decision(epoch.height))
+    is_unrecorded = count_batches(folded) > newest.summed_batch_count
+    return TallyPlan(history, epoch, None, folded) if is_unrecorded else None
+
+
+def count_batches(ledger: Ledger) -> int:
+    """Count those that are in the sum too."""
+    return ledger.summed_batch_count + len(ledger.batches)

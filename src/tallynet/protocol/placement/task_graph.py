@@ -6,6 +6,11 @@
     LABEL   takes the complete tally of a probe range; returns its labels and digest
     GATHER  concatenates up to `gather_radix` ranges; the last one runs on the proposer
 
+A *fold* stores the tally of a decided height, through a second tree of the same shape:
+
+    STORE     takes the complete tally of a probe range; stores its blobs, and returns its digest
+    MANIFEST  concatenates the lists of blobs of up to `gather_radix` ranges
+
 The inputs of a task cover disjoint cells or disjoint probes, and each is a pure function of the
 closed sets. So a task can run on several peers, any number of times, and no vote is added twice.
 """
@@ -37,9 +42,13 @@ class TaskKind(enum.Enum):
     SUM = enum.auto()
     LABEL = enum.auto()
     GATHER = enum.auto()
+    STORE = enum.auto()
+    MANIFEST = enum.auto()
 
 
-_CELL_KINDS = (TaskKind.COUNT, TaskKind.MERGE)
+CELL_KINDS = (TaskKind.COUNT, TaskKind.MERGE)
+FOLD_KINDS = (TaskKind.STORE, TaskKind.MANIFEST)
+_COLOCATED_KINDS = (TaskKind.LABEL, TaskKind.STORE)  # they run on the peer that has their input
 
 
 class Task(NamedTuple):
@@ -105,11 +114,12 @@ def _plan_stages(
     if has_sum:
         bounds = list_sum_bounds(settings.probe_count)
         stages.append(_Stage(TaskKind.SUM, [0, 1], bounds, PROPOSER_COUNT))
-    bounds = stages[-1].part_bounds
-    stages.append(_Stage(TaskKind.LABEL, [0, 1], bounds))
-    while stages[-1].kind is TaskKind.LABEL or len(bounds) > 2:
-        bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
-        add_stage(TaskKind.GATHER, [0, 1], bounds)
+    tally_bounds = stages[-1].part_bounds
+    for leaf_kind, inner_kind in ((TaskKind.LABEL, TaskKind.GATHER), FOLD_KINDS):
+        stages.append(_Stage(leaf_kind, [0, 1], bounds := tally_bounds))
+        while stages[-1].kind is leaf_kind or len(bounds) > 2:
+            bounds = [*bounds[: -1 : settings.gather_radix], settings.probe_count]
+            add_stage(inner_kind, [0, 1], bounds)
     return stages
 
 
@@ -138,6 +148,10 @@ class TaskGraph:
 
     @cached_property
     def root(self) -> Task:
+        return Task([stage.kind for stage in self._stages].index(TaskKind.STORE) - 1, 0, 0)
+
+    @cached_property
+    def fold_root(self) -> Task:
         return Task(len(self._stages) - 1, 0, 0)
 
     @cached_property
@@ -151,6 +165,11 @@ class TaskGraph:
 
     def get_kind(self, task: Task) -> TaskKind:
         return self._stages[task.stage].kind
+
+    def find_source(self, task: Task) -> Task:
+        """Return the task whose executors run `task`: its input, or else `task` itself."""
+        is_colocated = self.get_kind(task) in _COLOCATED_KINDS
+        return task._replace(stage=self._tally_stage) if is_colocated else task
 
     def is_complete(self, task: Task) -> bool:
         """Return whether the output of `task` covers every cell, and the ledger."""
@@ -170,13 +189,15 @@ class TaskGraph:
         if not self._has_cells(task.stage, task.group):
             return False
         start, stop = self.get_range(task)
-        if stage.kind in (TaskKind.LABEL, TaskKind.GATHER):  # its digest covers the whole range
+        if task.stage > self._tally_stage:  # its digest covers the whole range
             return (edge.start, edge.stop) == (start, stop)
         return start <= edge.start < edge.stop <= stop
 
     def list_inputs(self, task: Task) -> list[Edge]:
         if self.get_kind(task) is TaskKind.COUNT:
             return []
+        if (source := self.find_source(task)) != task:
+            return [Edge(source, *self.get_range(task))]
         groups = range(*self._stages[task.stage].group_bounds[task.group : task.group + 2])
         return [
             edge
@@ -186,8 +207,11 @@ class TaskGraph:
         ]
 
     def list_consumers(self, task: Task) -> list[tuple[Task, Edge]]:
-        """Return the tasks that need output of `task`, each with the edge that it needs."""
-        if task == self.root:
+        """Return the tasks that need output of `task`, each with the edge that it needs.
+
+        STORE tasks are left out: they take their input on their own peer, and only on demand.
+        """
+        if task in (self.root, self.fold_root):
             return []
         group = bisect.bisect(self._stages[task.stage + 1].group_bounds, task.group) - 1
         edges = self._list_edges(task.stage + 1, group, *self.get_range(task))
@@ -215,7 +239,7 @@ class TaskGraph:
 
     def _has_cells(self, stage: int, group: int) -> bool:
         """Return whether the tasks of that group have anything to count."""
-        if self._cells is None or self._stages[stage].kind not in _CELL_KINDS:
+        if self._cells is None or self._stages[stage].kind not in CELL_KINDS:
             return True
         start, stop = group, group + 1
         for item in self._stages[stage:0:-1]:
@@ -242,7 +266,7 @@ class TaskGraph:
         tasks, cell = [], self._layout.get_cell(peer)
         if cell is not None and peer in cell.holders[: cell.slice_count]:
             tasks.append(Task(0, cell.index, cell.holders.index(peer)))
-        for index, stage in enumerate(self._stages[:-1]):
+        for index, stage in enumerate(self._stages[: self.root.stage]):
             if stage.kind is TaskKind.LABEL:
                 tasks += [task._replace(stage=index) for task in tasks if task.stage == index - 1]
             elif stage.kind is not TaskKind.COUNT:
@@ -256,8 +280,8 @@ class TaskGraph:
         stage = self._stages[task.stage]
         if task == self.root:
             yield from self._layout.iterate_proposers(height)
-        elif stage.kind is TaskKind.LABEL:  # on the peer that has its input
-            yield from self.iterate_executors(task._replace(stage=task.stage - 1), height)
+        elif stage.kind in _COLOCATED_KINDS:
+            yield from self.iterate_executors(self.find_source(task), height)
         elif stage.kind is TaskKind.COUNT:  # it reads votes, which stay with their holders
             yield from self._layout.cells[task.group].iterate_fragment_holders(task.part)
         else:

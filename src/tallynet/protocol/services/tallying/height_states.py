@@ -8,10 +8,11 @@ from random import Random
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.labels import LabelStore
-from tallynet.protocol.chain.tally_plan import find_tally_plan
+from tallynet.protocol.chain.tally_plan import count_batches, find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.base import TallyMessage
 from tallynet.protocol.messages.tallying import (
@@ -27,11 +28,13 @@ from tallynet.protocol.messages.tallying import (
 )
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions, VoteId
-from tallynet.protocol.records.decision import Abort, Decision
+from tallynet.protocol.records.decision import Abort, Decision, Final
+from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
-from tallynet.protocol.services.tallying.ledger_sums import LedgerSums, PendingTally
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally, StoredSums
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.tallying.voter_connections import VoterConnections
@@ -76,6 +79,7 @@ class HeightStates:
         random: Random,
         history: History,
         labels: LabelStore,
+        blobs: BlobStore,
         is_tally_lost: Callable[[int], bool],
     ) -> None:
         self._environment = environment
@@ -87,11 +91,13 @@ class HeightStates:
         self._random = random
         self._history = history
         self._labels = labels
+        self._blobs = blobs
         self._is_tally_lost = is_tally_lost
         self.connections = VoterConnections(environment, detector, history)
         self._work = WorkQueue(environment.clock)
+        self.stored_sums = StoredSums(environment, blobs, self._create_work_group)
         self._ledger_sums = LedgerSums(
-            environment, history, self._create_work_group, self._demand_batch_rows
+            environment, history, self._create_work_group, self._demand_batch_rows, self.stored_sums
         )
         self._stores: dict[int, VoteStore] = {}
         self._counts: dict[int, HeightCounts] = {}
@@ -132,8 +138,31 @@ class HeightStates:
             state = HeightState(store.epoch, codec, reconstruction, self._counts[height])
             self._height_states[height] = state
             store.set_listener(state.handle_closed_set)
-            self._add_runner(state, None)
+            if height == self._history.get_last_height(store.epoch.round_number):
+                self._add_runner(state, None)
         return self._height_states[height]
+
+    def demand_fold(self, height: int) -> Manifest | None:
+        """Have the tally of the ledger that follows the decided `height` stored as blobs.
+
+        Repeat the call in each check until it returns their manifest. An abort or a `Final` voids
+        the fold of an open round, as does a recorded sum that covers it: it then returns None.
+        """
+        epoch = self.get_store(height).epoch
+        plan = find_tally_plan(self._history, epoch, None)
+        if plan is None or plan.ledger is None or not plan.needs_fold:
+            return None
+        runner = self._get_runner(height, None)
+        if runner is None or (output := runner.demand_fold()) is None:
+            return None
+        ledger, digest = plan.ledger, output.digest
+        if isinstance(outcome := self._history.get_decision(height).outcome, Final):
+            ledger, digest = self._history.get_ledger(epoch.round_number), outcome.tally_digest
+        if (output.voter_count, output.digest) != (len(ledger.voters), digest):
+            self._environment.outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
+            return None
+        identity = (ledger.round_number, ledger.attempt, count_batches(ledger))
+        return Manifest(*identity, output.voter_count, ledger.checksum, output.parts)
 
     def load_stored_ids(self, height: int) -> dict[int, list[VoteId]]:
         """Return the ids of the votes with a fragment at an aborted `height`, by voter.
@@ -198,6 +227,7 @@ class HeightStates:
 
     def check_timeouts(self) -> None:
         self._work.check_timeouts()
+        self.stored_sums.check_timeouts()
         self._ledger_sums.check_timeouts()
         for height, store in list(self._stores.items()):
             if height not in self._stores:  # the demand for another height has displaced it
@@ -246,6 +276,7 @@ class HeightStates:
                 state.reconstruction,
                 state.codec,
                 self._ledger_sums.demand_tally,
+                self._blobs,
                 partial(self._is_tally_lost, height),
             )
 

@@ -2,7 +2,7 @@
 
 They belong to an attempt and not to a height. The first executor of a part adds each batch as soon
 as a decision lists it, so the `Final` waits only for the votes of its own height. Any other peer
-computes the same sum on demand, one batch at a time.
+computes the same sum on demand: from the stored sum, and then one batch at a time.
 """
 
 import math
@@ -12,21 +12,16 @@ from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.tally_plan import count_batches
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.ledger import Ledger
-from tallynet.protocol.services.tallying.work_queue import WorkGroup
+from tallynet.protocol.services.tallying.stored_sums import PendingTally, StoredSums
+from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
 from tallynet.tally.accumulator import sum_tallies
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import Steps
-
-
-class PendingTally(NamedTuple):
-    """The answer to a demand for a tally that is not here yet."""
-
-    silent_sources: PeerSet | None = None  # set once no executor of one of its inputs is left
-
 
 # Each takes the first probe, the stop probe, and the peers that the proposer finds unreachable.
 BatchSource = Callable[[Batch, int, int, PeerSet], PagedTally | PendingTally]
@@ -61,16 +56,17 @@ class LedgerSums:
         self,
         environment: Environment,
         history: History,
-        create_work_group: Callable[[int], WorkGroup],
+        create_work_group: WorkGroupFactory,
         demand_batch: BatchSource,
+        stored_sums: StoredSums,
     ) -> None:
-        """`create_work_group` takes a round number."""
         self._clock = environment.clock
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._history = history
         self._create_work_group = create_work_group
         self._demand_batch = demand_batch
+        self._stored_sums = stored_sums
         self._sums: dict[_Key, _RangeSum] = {}
         self._height = 0  # of the next two fields
         self._own_keys: set[_Key] = set()  # the parts of which this peer is the first executor
@@ -84,18 +80,23 @@ class LedgerSums:
         key = _Key(ledger.round_number, ledger.attempt, start, stop)
         if (state := self._sums.get(key)) is None:
             state = self._sums[key] = _RangeSum(self._create_work_group(ledger.round_number))
-        target = _count_batches(ledger)
+        target = count_batches(ledger)
         state.demand_expiries[target] = self._clock.now + self._timing.demand_lease_seconds
         newest = self._history.get_ledger(ledger.round_number)
         while (base := state.find_base(target)) < target:
-            index = base - newest.summed_batch_count
-            if state.work.pending or newest.attempt != ledger.attempt or index < 0:
+            is_superseded = newest.attempt != ledger.attempt or target < newest.summed_batch_count
+            if state.work.pending or is_superseded:
                 return PendingTally()
-            tally = self._demand_batch(newest.batches[index], start, stop, unreachable)
+            if newest.sum is not None and base < newest.summed_batch_count:
+                tally = self._stored_sums.demand_rows(newest.sum, start, stop)
+                batch_count, addends = newest.summed_batch_count, []
+            else:
+                batch = newest.batches[base - newest.summed_batch_count]
+                tally = self._demand_batch(batch, start, stop, unreachable)
+                batch_count, addends = base + 1, [state.totals[base]] if base else []
             if isinstance(tally, PendingTally):
                 return tally
-            addends = [state.totals[base], tally] if base else [tally]
-            state.work.submit_steps(self._store_total(state, base + 1, addends))
+            state.work.submit_steps(self._store_total(state, batch_count, [*addends, tally]))
         return state.totals[target]
 
     def check_timeouts(self) -> None:
@@ -112,7 +113,7 @@ class LedgerSums:
             self._clock.schedule_tick()
         if self._sums and self._clock.now >= self._cleanup_time:
             self._cleanup_time = self._clock.now + self._timing.retry_delay_seconds
-            self._discard_expired_sums(_count_batches(ledger))
+            self._discard_expired_sums(count_batches(ledger))
 
     def _list_own_keys(self) -> list[_Key]:
         epoch = self._history.epoch
@@ -139,7 +140,3 @@ class LedgerSums:
             state.discard_unneeded_totals()
             if not state.demand_expiries:
                 self._sums.pop(key).work.cancel_steps()
-
-
-def _count_batches(ledger: Ledger) -> int:
-    return ledger.summed_batch_count + len(ledger.batches)

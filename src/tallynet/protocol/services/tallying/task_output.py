@@ -3,12 +3,16 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
+import msgspec
+
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.messages.tallying import TaskResult
-from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKind
+from tallynet.protocol.placement.task_graph import FOLD_KINDS, Edge, Task, TaskGraph, TaskKind
 from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.records.decision import hash_digests
-from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.records.manifest import TallyPart
+from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
+from tallynet.protocol.services.tallying.stored_sums import encode_parts
 from tallynet.tally.accumulator import Accumulator, sum_tallies
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.labels import (
@@ -25,7 +29,7 @@ from tallynet.tally.vector import DecodeError
 
 @dataclass(frozen=True)
 class Output:
-    """A partial tally or, from LABEL and GATHER tasks, the digest of a tally and its labels."""
+    """A tally or, from the tasks that follow it, its digest with its labels or stored parts."""
 
     voter_count: int
     # Names the closed sets of the task's height whose votes it counts. The height itself
@@ -34,6 +38,7 @@ class Output:
     tally: PagedTally | None = None
     labels: Labels | None = None
     digest: bytes = b""
+    parts: tuple[TallyPart, ...] = ()
 
     def select_edge(self, edge: Edge) -> "Output":
         if self.tally is None:
@@ -44,7 +49,7 @@ class Output:
 def combine_inputs(
     kind: TaskKind, inputs: Sequence[Output], settings: Settings, is_decided: bool
 ) -> Steps[Output | None]:
-    """Run a MERGE, LABEL or GATHER task. Once the height `is_decided`, it computes no labels."""
+    """Run a MERGE, LABEL, GATHER or MANIFEST task. If the height `is_decided`, omit labels."""
     tallies = [item.tally for item in inputs if item.tally is not None]
     if kind is TaskKind.MERGE:
         accumulator = Accumulator(tallies[0].start, tallies[0].stop)
@@ -60,7 +65,17 @@ def combine_inputs(
         return replace(first, labels=labels, digest=(yield from tallies[0].compute_digest()))
     parts = [item.labels for item in inputs if item.labels is not None]
     labels = concatenate_labels(parts) if len(parts) == len(inputs) else None
-    return replace(first, labels=labels, digest=hash_digests([item.digest for item in inputs]))
+    digest = hash_digests([item.digest for item in inputs])
+    stored_parts = tuple(part for item in inputs for part in item.parts)
+    return replace(first, labels=labels, digest=digest, parts=stored_parts)
+
+
+def encode_blobs(output: Output, settings: Settings) -> Steps[tuple[Output, list[bytes]]]:
+    """Run a STORE task. Its output is valid once the blobs are stored."""
+    assert output.tally is not None
+    digest = yield from output.tally.compute_digest()
+    parts, blobs = yield from encode_parts(output.tally, settings)
+    return replace(output, tally=None, digest=digest, parts=parts), blobs
 
 
 def join_tallies(inputs: Sequence[Output]) -> Output | None:
@@ -72,7 +87,9 @@ def join_tallies(inputs: Sequence[Output]) -> Output | None:
 
 
 def add_ledger_tally(inputs: Sequence[Output], ledger_tally: PagedTally) -> Steps[Output | None]:
-    """Run a SUM task."""
+    """Run a SUM task. That of an open round's fold has no `inputs`."""
+    if not inputs:
+        return Output(ledger_tally.voter_count, 0, ledger_tally)
     if (output := join_tallies(inputs)) is None or output.tally is None:
         return None
     total = yield from sum_tallies([ledger_tally, output.tally])
@@ -118,6 +135,8 @@ def encode_output(
         payload = encode_tally(tally.join_pages(), codec)
         if (tally.start, tally.stop) != (edge.start, edge.stop):
             page = (tally.start, tally.stop)
+    elif output.parts:
+        payload = encode_value(output.parts)
     else:
         payload = b"" if output.labels is None else encode_labels(output.labels, codec, edge.start)
     return TaskResult(
@@ -131,6 +150,8 @@ def decode_output(
     _, start, stop = result.edge
     output = Output(result.voter_count, result.closed_set_checksum, digest=result.digest)
     try:
+        if kind in FOLD_KINDS:
+            return replace(output, parts=_decode_parts(result.payload, start, stop))
         if kind in (TaskKind.LABEL, TaskKind.GATHER):
             if result.subject_height < result.height:
                 return output
@@ -140,6 +161,14 @@ def decode_output(
         if not result.edge.start <= start < stop <= result.edge.stop:
             raise RemoteProtocolError(f"page {start}:{stop} is not a part of {result.edge}")
         tally = decode_tally(result.payload, start, stop, result.voter_count, codec)
-    except DecodeError as error:
+    except (DecodeError, msgspec.DecodeError) as error:
         raise RemoteProtocolError(f"invalid output of {result.edge}: {error}") from error
     return replace(output, tally=PagedTally.from_tally(tally))
+
+
+def _decode_parts(payload: bytes, start: int, stop: int) -> tuple[TallyPart, ...]:
+    parts = decode_value(payload, tuple[TallyPart, ...])
+    is_adjacent = [*(part.start for part in parts), stop] == [start, *(part.stop for part in parts)]
+    if not (is_adjacent and all(part.start < part.stop and part.blob_hashes for part in parts)):
+        raise RemoteProtocolError(f"the stored parts do not cover the probes {start}:{stop}")
+    return parts

@@ -36,9 +36,10 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
-from tallynet.protocol.services.tallying.ledger_sums import LedgerSource, PendingTally
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSource
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
+from tallynet.protocol.services.tallying.stored_sums import BlobStore, PendingTally
 from tallynet.protocol.services.tallying.tally_pages import PageBuffer, select_page
 from tallynet.protocol.services.tallying.task_output import (
     Output,
@@ -46,6 +47,7 @@ from tallynet.protocol.services.tallying.task_output import (
     assemble_read,
     combine_inputs,
     decode_output,
+    encode_blobs,
     encode_output,
     join_tallies,
 )
@@ -86,6 +88,8 @@ class _Job:
     transfers: set[tuple[int, Edge]] = field(default_factory=set)  # whose last page is unsent
     is_started: bool = False  # whether it has all inputs or, for a COUNT task, the closed set
     ledger_tally: PagedTally | None = None  # the further input of a SUM task
+    unstored_output: Output | None = None  # of a STORE task, until `unstored_blobs` is empty
+    unstored_blobs: list[bytes] = field(default_factory=list)
     silent_sources: PeerSet | None = None  # in the last check, of an input without an executor
 
 
@@ -101,6 +105,7 @@ class TaskRunner:
         reconstruction: FragmentReconstruction,
         codec: VectorCodec,
         demand_ledger_tally: LedgerSource,
+        blobs: BlobStore,
         is_tally_lost: Callable[[], bool],
     ) -> None:
         self._environment = environment
@@ -120,6 +125,7 @@ class TaskRunner:
         self._store = store
         self._reconstruction = reconstruction
         self._codec = codec
+        self._blobs = blobs
         self._is_tally_lost = is_tally_lost
         self._jobs: dict[Task | range, _Job] = {}
         self._counters: dict[_Job, SliceCounter] = {}  # of the unfinished COUNT tasks
@@ -214,6 +220,11 @@ class TaskRunner:
         self._remove_job(rows)
         return output.tally
 
+    def demand_fold(self) -> Output | None:
+        """Return the digest and the parts of the tally once they are stored, or demand that."""
+        self._demand_job(job := self._get_job(self._graph.fold_root), NO_PEERS)
+        return job.output
+
     def handle_request(self, sender: int, request: TaskRequest) -> None:
         edge, row_offset = request.edge, request.row_offset
         if edge.start + row_offset >= edge.stop:
@@ -247,6 +258,8 @@ class TaskRunner:
                 job.loss_expiries[refusal.edge] = (
                     self._clock.now + self._timing.demand_lease_seconds
                 )
+            elif self._get_kind(job) is TaskKind.STORE:  # it has no other source
+                self._send_refusals(job, is_lost=False)
             else:
                 job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
             self._clock.schedule_check(self._clock.now)
@@ -301,6 +314,9 @@ class TaskRunner:
                 if not self._waiting_jobs[edge]:
                     self._buffers.pop(edge, None)
 
+    def _get_kind(self, job: _Job) -> TaskKind | None:
+        return None if job.task is None else self._graph.get_kind(job.task)
+
     def _get_owner(self, task: Task) -> int:
         return next(self._plan.iterate_executors(task))
 
@@ -329,6 +345,8 @@ class TaskRunner:
                     voter, vote_id, job.task.part, job.unreachable
                 )
                 self._refuse_if_inconclusive(job, silent_sources)
+        elif job.unstored_output is not None:
+            self._store_blobs(job)
         else:
             self._start_if_ready(job)
         for edge, output in job.inputs.items():
@@ -365,8 +383,10 @@ class TaskRunner:
     def _handle_exhausted_executors(self, job: _Job, edge: Edge, refusers: PeerSet) -> None:
         """A refusal is not passed on: each task above would try all of its executors in turn."""
         executors = PeerSet.from_indices(self._plan.iterate_executors(edge.task))
-        if self._graph.get_kind(edge.task) is TaskKind.COUNT and not refusers:
-            self._store.report_loss(self._epoch.layout.cells[edge.task.group], executors)
+        is_stored = self._graph.get_kind(edge.task) is TaskKind.STORE
+        task = self._graph.find_source(edge.task) if is_stored else edge.task
+        if self._graph.get_kind(task) is TaskKind.COUNT and not refusers:
+            self._store.report_loss(self._epoch.layout.cells[task.group], executors)
             self._store.request_successors(executors)
         job.silent_sources = executors - refusers
         self._refuse_if_inconclusive(job, job.silent_sources)
@@ -375,7 +395,10 @@ class TaskRunner:
 
     def _request_input(self, job: _Job, edge: Edge) -> None:
         key = (edge, self._store.current_height)  # a decision can change the candidates
-        if job.is_substitute_allowed:
+        executor: int | None
+        if self._get_kind(job) is TaskKind.STORE:  # a complete tally needs a permission to travel
+            executor = self._index
+        elif job.is_substitute_allowed:
             refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
             candidates = self._plan.iterate_executors(edge.task)
             current = job.executors.get(key)
@@ -465,8 +488,7 @@ class TaskRunner:
     def _start_if_ready(self, job: _Job) -> None:
         if job.is_started:
             return
-        is_sum = job.task is not None and self._graph.get_kind(job.task) is TaskKind.SUM
-        if is_sum and not self._fetch_ledger_tally(job):
+        if self._get_kind(job) is TaskKind.SUM and not self._fetch_ledger_tally(job):
             return
         inputs = {edge: item for edge, item in job.inputs.items() if item is not None}
         if len(inputs) == len(job.inputs):
@@ -487,6 +509,11 @@ class TaskRunner:
 
     def _run_task(self, job: _Job, inputs: dict[Edge, Output]) -> Steps[None]:
         outputs, ledger_tally, job.ledger_tally = list(inputs.values()), job.ledger_tally, None
+        if self._get_kind(job) is TaskKind.STORE:
+            encoded = yield from encode_blobs(outputs[0], self._settings)
+            job.unstored_output, job.unstored_blobs = encoded
+            self._store_blobs(job)
+            return
         if ledger_tally is not None:
             output = yield from add_ledger_tally(outputs, ledger_tally)
         elif job.task is not None:
@@ -498,11 +525,17 @@ class TaskRunner:
             output = join_tallies(outputs)
         self._finish_job(job, output)
 
+    def _store_blobs(self, job: _Job) -> None:
+        number, blobs = self._epoch.round_number, job.unstored_blobs
+        job.unstored_blobs = [data for data in blobs if not self._blobs.store_blob(number, data)]
+        if not job.unstored_blobs:
+            self._finish_job(job, job.unstored_output)
+
     def _finish_job(self, job: _Job, output: Output | None) -> None:
         job.output = output
         if job.task is None and self._plan.batch is None:
             self._outbox.notify_progress()
-        elif job.task is None or job.task == self._graph.root:
+        elif job.task in (None, self._graph.root, self._graph.fold_root):
             self._clock.schedule_check(self._clock.now)  # for the SUM task, or the proposer
         elif self._is_current and output is not None and output.tally is not None:
             self._counts.tallies[job.task] = output

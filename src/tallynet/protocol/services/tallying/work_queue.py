@@ -32,6 +32,9 @@ class WorkGroup:
         self.pending = deque()
 
 
+WorkGroupFactory = Callable[[int], WorkGroup]  # takes a round number
+
+
 class WorkQueue:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
