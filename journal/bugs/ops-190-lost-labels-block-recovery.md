@@ -11,3 +11,4 @@
 - **Rejected:** Ignoring a source without labels would give up rounds that a running peer has, and leave that peer on another chain. Shortening the chain at the start would be automatic.
 - **Cost:** The rounds from the lost labels on are decided again. The step is needed on each such peer.
 - **Test:** `tests/operations/test_lost_labels.py`.
+- **Since then:** The [codec reset](../decisions/codec-reset.md) has replaced this procedure. The tests have the same faults, and now expect every round to stay.

@@ -8,3 +8,4 @@
   registered earlier, started from its key.
 - **Tests:** `test_round_stays_final_if_the_later_ones_are_discarded` in `tests/operations/test_unconfirmed_rounds.py`, and
   `test_survivor_is_warned_that_its_own_join_is_discarded` in `test_lost_labels.py`, which also follows that way out.
+- **Since then:** The [codec reset](../decisions/codec-reset.md) has replaced this procedure. The tests have the same faults, and now expect every round to stay.

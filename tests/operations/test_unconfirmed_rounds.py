@@ -16,7 +16,6 @@ from tests.cluster.support import (
     HANG_TIMEOUT_SECONDS,
     PROBE_COUNT,
     create_clients,
-    read_state,
     run_command,
     submit_votes,
     wait_until,
@@ -146,7 +145,7 @@ def test_recovery_names_the_round_that_it_aborts_and_the_result_that_it_keeps(cl
     assert {decision.round_number for decision in decisions if decision.is_recovery} == {2}
 
 
-def test_round_stays_final_if_the_later_ones_are_discarded(cluster):
+def test_round_stays_final_if_its_labels_are_lost(cluster):
     run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
     clients = create_clients(cluster)
     for client in clients.values():
@@ -156,17 +155,13 @@ def test_round_stays_final_if_the_later_ones_are_discarded(cluster):
     run_command("cluster", "stop", cluster.directory)
     server_directory = cluster.directory / "peers/0000"
     damage_row(server_directory / "state", Key(Table.LABELS, 2))
-    with EmbeddedPeer(server_directory):  # it repairs the database
-        pass
-
-    run_command("cluster", "recover", cluster.directory, server_directory, "--after-round=1")
 
     with EmbeddedPeer(server_directory) as peer:
-        assert peer.client.get_status().last_final_round == 1
+        assert peer.client.get_status().last_final_round == 2
 
 
-@pytest.mark.xfail(strict=True, reason="ret-241: the discarded rounds return without their votes")
-def test_discarded_rounds_that_phones_bring_back_keep_their_tallies(cluster):
+def test_rounds_whose_labels_phones_bring_back_keep_their_tallies(cluster):
+    """ret-241"""
     run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
     clients = create_clients(cluster)
     for round_number in (1, 2, 3):
@@ -174,17 +169,16 @@ def test_discarded_rounds_that_phones_bring_back_keep_their_tallies(cluster):
             submit_votes(clients, round_number)
         for client in clients.values():
             client.get_labels(round_number, HANG_TIMEOUT_SECONDS)
+    expected_digest = clients[0].get_tally(3, timeout=HANG_TIMEOUT_SECONDS).compute_digest()
     run_command("cluster", "stop", cluster.directory)
     paths = [cluster.directory / f"peers/{index:04}" for index in SERVERS]
     for path in paths:
         damage_row(path / "state", Key(Table.LABELS, 2))
-        with EmbeddedPeer(path):  # it repairs the database
-            pass
-        run_command("cluster", "recover", cluster.directory, path, "--after-round=1")
+    run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in SERVERS))
+    assert [attempt.attempt for attempt in clients[0].get_record(4).aborted_attempts] == [1]
 
-    run_command("cluster", "start", cluster.directory, "--no-wait")
-    wait_until(lambda: read_state(clients[0]) and clients[0].get_status().last_final_round == 3)
-    run_command("cluster", "recover", cluster.directory, paths[0], "--after-round=3")
+    run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
+    wait_until(lambda: not clients[0].get_status().lost_label_rounds)
 
     tally = clients[0].get_tally(3, timeout=HANG_TIMEOUT_SECONDS)
-    assert tally.counts.sum() == PHONES.stop * PROBE_COUNT
+    assert (tally.voter_count, tally.compute_digest()) == (PHONES.stop, expected_digest)

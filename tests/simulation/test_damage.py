@@ -3,7 +3,6 @@
 import pytest
 
 from tallynet.protocol.interface import Key, Table
-from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import get_status, run_round, start_network, start_peers
 
 
@@ -31,9 +30,6 @@ def test_network_continues_although_no_peer_can_decode_the_last_labels():
     assert {get_status(simulation, peer).first_missing_round for peer in range(5)} == {None}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="ret-110: votes are coded against the last labels"
-)
 @pytest.mark.parametrize("lost_round", [2, 3])
 def test_network_continues_after_every_copy_of_recent_labels_is_lost(lost_round):
     simulation = start_with_rounds(3, 3)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.protocol.messages.history import HistoryPage
+from tallynet.protocol.messages.history import HistoryPage, LabelsReply
 from tallynet.protocol.records.decision import Abort, Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.roles.maintenance import catch_up
@@ -136,10 +136,11 @@ def test_source_without_the_last_labels_is_replaced():
     sources = []
 
     def lose_labels(sender, _, frame):
-        if any(type(message) is HistoryPage for message in frame):
+        if any(type(message) in (HistoryPage, LabelsReply) for message in frame):
             sources.append(sender)
         if sources[:1] == [sender]:
             frame[:] = [replace(m, labels=None) if type(m) is HistoryPage else m for m in frame]
+            frame[:] = [replace(m, page=[]) if type(m) is LabelsReply else m for m in frame]
 
     simulation.hooks.on_send.insert(0, lose_labels)
     start_peers(simulation, [PHONE])

@@ -10,7 +10,6 @@ from tallynet.client import Client
 from tallynet.cluster.damaged_peers import (
     describe_gap,
     read_last_stored_height,
-    rewind_stopped_peer,
 )
 from tallynet.cluster.recovery import (
     has_recovery_decision,
@@ -22,7 +21,6 @@ from tallynet.cluster.recovery import (
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
-from tallynet.protocol.diagnosis import MISSING_LABELS_REASON
 from tallynet.protocol.interface import Status
 
 
@@ -53,24 +51,12 @@ def recover_without_quorum(
 
     DIRECTORY has the operator key, and PEER_DIRECTORY is that of a running server. Start every
     other peer that you can first: any of them may have later rounds.
-
-    If no peer has the labels that the next round needs, first run this for each peer that reports
-    that, while it is stopped. It discards the rounds after its last intact labels.
     """
-    if rewind_stopped_peer(directory, peer_directory, after_round):
-        click.echo(
-            f"The peer has discarded the rounds after {after_round}; a copy of its database is in "
-            "state/damaged-N. Do the same for each peer that reports lost labels. Then start all "
-            "peers, wait a minute, and run this command for a running server."
-        )
-        return
     stored_height = read_last_stored_height(peer_directory)  # first: the peer can decide more
     client = Client.from_peer_directory(peer_directory)
     first_status = client.get_status()
     last_round = first_status.last_final_round
     if after_round != last_round:
-        if first_status.progress.reason == MISSING_LABELS_REASON:
-            raise OperatorError(f"nothing was changed: {MISSING_LABELS_REASON}")
         open_round = last_round + (2 if first_status.unconfirmed_decision_count else 1)
         removal = " The lost peers are removed, and must never run again." if lost_peers else ""
         raise OperatorError(

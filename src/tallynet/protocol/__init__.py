@@ -4,8 +4,9 @@ CI enforces that imports point down this list. No role imports another role, and
 service; they meet through messages, which dispatcher.py passes to their handlers.
 
 - driver: the loop over effects and timers, which the runtime and the simulator share.
-- peer, client_requests, diagnosis, dispatcher, attempt, authorization: construction, the client's
-  requests, dispatch, and who may send each message. Only the first two advance the clock.
+- peer, client_requests, labelless_attempt, diagnosis, dispatcher, attempt, authorization:
+  construction, the client's requests, dispatch, and who may send each message. Only the first two
+  advance the clock.
 - roles/: voter, holder, cell leader, proposer, and background maintenance.
 - services/: dispersal, tallying, routing and membership, which several roles use.
 - replication/: acceptors, ballots, freshness and takeover, for both logs.

@@ -63,6 +63,7 @@ from tallynet.protocol.placement.margins import find_required_servers, lacks_mar
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
+from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
@@ -305,6 +306,10 @@ class Attempt:
     def is_ready(self) -> bool:
         is_caught_up = self._freshness.is_caught_up and self._finality.is_caught_up
         return is_caught_up and self.epoch.height > BOOTSTRAP_HEIGHT
+
+    @property
+    def proposer_ballots(self) -> Ballots:
+        return self._proposer.ballots
 
     @property
     def is_link_busy(self) -> bool:

@@ -44,7 +44,6 @@ from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.protocol.replication.rewind import RewindPlan, plan_rewind
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.voter.final_vote import check_final_vote
@@ -95,9 +94,6 @@ class ClientRequests:
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
         return self._repair.lost_rounds
-
-    def plan_rewind(self) -> RewindPlan | None:
-        return plan_rewind(self._history, self._labels)
 
     def get_status(self) -> Status:
         epoch, attempt = self._history.epoch, self._get_attempt()

@@ -21,7 +21,7 @@ DIVERGENCE_REASON = (
 )
 MISSING_LABELS_REASON = (
     "this peer has lost labels that the next round needs, and no other peer has sent them yet; if "
-    "none has them, stop this peer and run `tallynet cluster recover` on its directory"
+    "none has them, a quorum aborts the attempt and continues without them"
 )
 
 

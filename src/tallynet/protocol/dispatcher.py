@@ -82,5 +82,5 @@ class Dispatcher:
             if type(message) is FreshnessRequest:
                 self._outbox.send_message(sender, Pong(height))
         elif (handlers := self._get_attempt_handlers()) is not None:
-            return handlers[type(message)]
+            return handlers.get(type(message))
         return None

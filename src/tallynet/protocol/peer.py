@@ -7,6 +7,7 @@ The driver reports events through the `handle_` methods, then calls `collect_eff
 import math
 from collections.abc import Callable, Sequence
 from random import Random
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -41,6 +42,7 @@ from tallynet.protocol.interface import (
     StorageReader,
     Table,
 )
+from tallynet.protocol.labelless_attempt import LabellessAttempt
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
@@ -62,6 +64,7 @@ from tallynet.protocol.messages.monitoring import (
     ShareRequest,
 )
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
+from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
@@ -83,6 +86,7 @@ from tallynet.protocol.services.tallying.stored_sums import UnavailableBlobs
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
+_Attempt = TypeVar("_Attempt", bound=Attempt)
 _CATCH_UP_TYPES = (Ping, Heartbeat, FreshnessRequest, JoinRequest, HistoryRequest, LabelsRequest)
 
 
@@ -157,7 +161,7 @@ class Peer:
             disk,
             random,
             history,
-            self._labels,
+            self._labels.fetch_codec,
             UnavailableBlobs(),
             is_tally_lost,
         )
@@ -223,7 +227,7 @@ class Peer:
             self._conflicts,
             handlers,
             self._height_states.handle_message,
-            lambda: None if self._attempt is None else self._attempt.handlers,
+            self._get_attempt_handlers,
         )
         self.requests = ClientRequests(
             self._identity,
@@ -245,6 +249,7 @@ class Peer:
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
         )
+        self._labelless: LabellessAttempt | None = None  # only while `_attempt` is None
         self._attempt = self._start_attempt()
 
     # Events
@@ -320,8 +325,8 @@ class Peer:
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
         self._attempt = self._attempt or self._start_attempt()
-        if self._attempt is not None:
-            self._attempt.check_timeouts()
+        if self._deciding_attempt is not None:
+            self._deciding_attempt.check_timeouts()
         if self._attempt is not None and self._freshness.has_newest_decision:
             self._repair.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
@@ -330,7 +335,7 @@ class Peer:
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""
         self._clock.advance_time(now)
-        if self._attempt is None:
+        if (attempt := self._deciding_attempt) is None:
             return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them
             return (
@@ -339,7 +344,7 @@ class Peer:
             )
         if (source := self._get_history_source()) is not None:
             return describe_history_source(source)
-        return self._attempt.submit_recovery(plan)
+        return attempt.submit_recovery(plan)
 
     def has_effects(self, deadline: float) -> bool:
         """Return whether `collect_effects` has more to report than the known `deadline`."""
@@ -428,10 +433,20 @@ class Peer:
         return self._history.read_removal(peer)
 
     @property
+    def _deciding_attempt(self) -> Attempt | None:
+        """The attempt that has this peer's part in the fleet's ballots."""
+        return self._attempt or self._labelless
+
+    @property
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
     # Messages
+
+    def _get_attempt_handlers(self) -> Handlers | None:
+        if self._labelless is not None:
+            return self._labelless.select_handlers()
+        return None if self._attempt is None else self._attempt.handlers
 
     def _handle_pong(self, sender: int, pong: Pong) -> None:
         if pong.request_id is None:
@@ -476,7 +491,7 @@ class Peer:
             self._attempt.change_forwarder.handle_reply(reply)
 
     def _handle_decided(self, sender: int, message: Decided) -> None:
-        if self._attempt is None or message.height != self._history.height + 1:
+        if self._deciding_attempt is None or message.height != self._history.height + 1:
             return
         self._chosen_hash = message.decision_hash
 
@@ -498,25 +513,34 @@ class Peer:
 
     def _find_chosen_proposal(self) -> tuple[Proposal, Labels | None] | None:
         """A `Decided` from the standby parent can overtake the proposal."""
-        if self._attempt is None or self._chosen_hash is None:
+        if self._deciding_attempt is None or self._chosen_hash is None:
             return None
-        return self._attempt.fleet_acceptor.find_proposal(self._chosen_hash)
+        return self._deciding_attempt.fleet_acceptor.find_proposal(self._chosen_hash)
 
     def _apply_chosen_proposal(self) -> None:
         if (found := self._find_chosen_proposal()) is not None:
+            self._apply_decisions([found[0].decision])
+
+    def _store_proposed_labels(self, decision: Decision) -> None:
+        """This peer's acceptor row may have the last copy, and the decision deletes that row."""
+        attempt, number = self._deciding_attempt, decision.round_number
+        if attempt is None or not isinstance(decision.outcome, Final):
+            return
+        if (found := attempt.fleet_acceptor.find_proposal(decision.compute_hash())) is not None:
             proposal, labels = found
-            if labels is not None:
-                encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
-                self._labels.store_labels(proposal.decision.round_number, encoded, labels)
-            self._apply_decisions([proposal.decision])
+            if labels is not None or not self._labels.has_labels(number):
+                encoded = EncodedLabels(not attempt.epoch.reset_height, proposal.labels)
+                self._labels.store_labels(number, encoded, labels)
 
     # Heights
 
     def _apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self._attempt, None
         was_ready = ended is not None and ended.is_ready
-        if ended is not None:
-            ended.announce_decision(decisions[0].compute_hash())
+        if self._deciding_attempt is not None:
+            self._deciding_attempt.announce_decision(decisions[0].compute_hash())
+        self._store_proposed_labels(decisions[0])
+        self._labelless = None
         self._height_states.end_height(decisions[0])
         first_retained_round = history.first_retained_round
         history.append_decisions(decisions)
@@ -550,16 +574,31 @@ class Peer:
 
     def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""
-        has_labels = self._labels.fetch_codec(self._history.epoch.round_number) is not None
+        epoch = self._history.epoch
+        has_labels = self._labels.fetch_codec(epoch) is not None
         self._detector.set_label_state(has_labels)
+        cell = epoch.layout.get_cell(self._identity.index)
         if not has_labels:
             self._clock.schedule_tick()
+            has_failed = self._labels.get_silent_sources(epoch.reference_round) is not None
+            if has_failed and cell is not None and self._labelless is None:
+                states = self._height_states.create_empty_states()
+                self._labelless = self._build_attempt(LabellessAttempt, cell, states, 0)
             return None
-        if (cell := self._history.epoch.layout.get_cell(self._identity.index)) is None:
+        if cell is None:
             self._disk.request_sync()
             return None
         self._meter.handle_new_height(delivery_seconds)
-        return Attempt(
+        attempt = self._build_attempt(Attempt, cell, self._height_states, delivery_seconds)
+        if self._labelless is not None:
+            self._labelless.transfer_ballot_state(attempt)
+            self._labelless = None
+        return attempt
+
+    def _build_attempt(
+        self, kind: type[_Attempt], cell: Cell, states: HeightStates, delivery_seconds: float
+    ) -> _Attempt:
+        return kind(
             self._environment,
             self._detector,
             self._tunnels,
@@ -571,7 +610,7 @@ class Peer:
             self._freshness,
             self._finality,
             self._labels,
-            self._height_states,
+            states,
             self._bases,
             self._meter.get_measured_uplink,
             self._get_history_source,

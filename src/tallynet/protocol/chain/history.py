@@ -63,6 +63,7 @@ class Epoch:
     incarnations: Mapping[int, int]  # by acceptor: the one that the previous decision names
     round_height: int  # the first height of the round
     attempt_height: int  # the first height of the attempt
+    reset_height: int  # the one after the last decision that reset the round's codec, or 0
     _load_ledger: Callable[[], Ledger] = field(compare=False, repr=False)
     settings: Settings
 
@@ -75,6 +76,11 @@ class Epoch:
     def graph(self) -> TaskGraph:
         """The tasks that compute this height's `Final`."""
         return build_task_graph(self.settings, self.layout, bool(self.ledger.voters))
+
+    @property
+    def reference_round(self) -> int:
+        """The round whose labels this height's votes and labels are coded against, or 0."""
+        return 0 if self.reset_height else max(0, self.round_number - 1)
 
     @property
     def names_incarnations(self) -> bool:
@@ -120,6 +126,7 @@ class History:
         self._get_final_ledger = lru_cache(maxsize=CACHED_LEDGER_COUNT)(self._compute_final_ledger)
         self._placement_heights = array("q", [BOOTSTRAP_HEIGHT])  # the first of each placement
         self._membership_heights = array("q")  # of the decisions that change the registry
+        self._reset_heights: dict[int, list[int]] = {}  # the values of `reset_height`, by round
         self._removal_heights: dict[int, int] = {}  # by removed peer
         self._aborted_layouts: dict[int, AbortedLayout] = {}  # by height, in the open round
         self._reachability = RecentReachability(absence_seconds)
@@ -240,6 +247,7 @@ class History:
             dict(named),
             round_height,
             max(round_height, attempt_height),
+            self.find_reset_height(position.round_number, height),
             partial(self._compute_ledger, position.round_number, height),
             settings,
         )
@@ -254,6 +262,10 @@ class History:
         heights = self.list_heights(round_number)
         later_heights = [sum_height] if sum_height >= heights.stop else []
         return compute_ledger(round_number, map(self.get_decision, [*heights, *later_heights]))
+
+    def find_reset_height(self, round_number: int, height: int) -> int:
+        """Return `Epoch.reset_height` of `height`, which is one of that round."""
+        return max((h for h in self._reset_heights.get(round_number, ()) if h <= height), default=0)
 
     def _load_decision(self, height: int) -> Decision:
         decision = self.read_decision(height)
@@ -289,6 +301,9 @@ class History:
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
         self._sum_heights.pop(self.first_retained_round - 1, None)
+        if decision.resets_codec:
+            heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
+            heights.append(decision.height + 1)
         if decision.changes_registry:
             self._membership_heights.append(decision.height)
         for removal in decision.removals:

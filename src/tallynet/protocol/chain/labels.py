@@ -5,7 +5,7 @@ from functools import lru_cache
 from itertools import takewhile
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -114,16 +114,20 @@ class LabelStore:
             self._served_round = round_number
         return labels
 
-    def fetch_codec(self, round_number: int) -> VectorCodec | None:
-        if round_number > 1 and self.fetch_labels(round_number - 1) is None:
-            if round_number > self._history.last_final_round:
-                self._demand_bases(round_number - 1)
+    def fetch_codec(self, epoch: Epoch) -> VectorCodec | None:
+        """Return the codec of a height, or start fetching its reference and return None."""
+        if (number := epoch.reference_round) and self.fetch_labels(number) is None:
+            if number == self._history.last_final_round:
+                self._demand_bases(number)
             return None
-        return self.get_codec(round_number)
+        return self.get_codec(number + 1)
+
+    def lacks_base(self, round_number: int, encoded: EncodedLabels) -> bool:
+        return encoded.is_delta and round_number > 1 and self.read_labels(round_number - 1) is None
 
     def verify_labels(self, round_number: int, encoded: EncodedLabels, final: Final) -> Labels:
         """Decode labels, and raise `RemoteProtocolError` unless they are those of `final`."""
-        if self._lacks_base(round_number, encoded):
+        if self.lacks_base(round_number, encoded):
             raise RemoteProtocolError(f"round {round_number}: labels are a delta without a base")
         settings, codec = self._settings, self.get_codec(round_number if encoded.is_delta else 1)
         try:
@@ -137,12 +141,16 @@ class LabelStore:
             raise RemoteProtocolError(f"round {round_number}: labels do not match their digest")
         return labels
 
-    def store_labels(self, round_number: int, encoded: EncodedLabels, labels: Labels) -> None:
-        if encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
+    def store_labels(
+        self, round_number: int, encoded: EncodedLabels, labels: Labels | None
+    ) -> None:
+        """`labels` is None for a delta whose base is missing. It is verified once that returns."""
+        if labels is not None and encoded.is_delta and round_number % KEYFRAME_INTERVAL == 0:
             encoded = self._encode_keyframe(labels)
         self._disk.write_row(Key(Table.LABELS, round_number), encode_value(encoded))
         self._corrupt_rounds.discard(round_number)
-        self._cache_labels(round_number, labels)
+        if labels is not None:
+            self._cache_labels(round_number, labels)
         self._fetches.pop(round_number, None)
         self._outbox.notify_progress()
 
@@ -196,7 +204,7 @@ class LabelStore:
         else:
             reporters.discard(sender)
         # A delta without its base answers a request of an earlier process with another disk.
-        if not reply.page or self._lacks_base(first_round, reply.page[0]):
+        if not reply.page or self.lacks_base(first_round, reply.page[0]):
             fetch.handle_refusal(sender)
             return
         rounds = range(first_round, first_round + self._count_page_rounds(first_round))
@@ -265,14 +273,11 @@ class LabelStore:
             round_number -= 1
         return None
 
-    def _lacks_base(self, round_number: int, encoded: EncodedLabels) -> bool:
-        return encoded.is_delta and round_number > 1 and self.read_labels(round_number - 1) is None
-
     def _load_labels(self, round_number: int) -> Labels | None:
         """A row that contradicts its decision counts as missing, and so is fetched again."""
         is_final = round_number <= self._history.last_final_round
         encoded = self._read_row(round_number) if is_final else None
-        if encoded is None or self._lacks_base(round_number, encoded):
+        if encoded is None or self.lacks_base(round_number, encoded):
             return None
         try:
             return self.verify_labels(

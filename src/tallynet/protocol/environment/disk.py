@@ -32,6 +32,19 @@ def raise_wiped_height(
     return encode_value(max([decode_value(row, int), *heights]))
 
 
+class EmptyStorage:
+    """A `StorageReader` without rows."""
+
+    def read_row(self, key: Key) -> bytes | None:
+        return None
+
+    def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
+        return {}
+
+    def list_names(self, table: Table, number: int) -> list[bytes]:
+        return []
+
+
 class Disk:
     def __init__(self, reader: StorageReader) -> None:
         self._reader = reader

@@ -53,6 +53,7 @@ class Mark(enum.Enum):
     ABORTED_FOR_TALLY_TIMEOUT = enum.auto()
     ABORTED_FOR_MEMBERSHIP = enum.auto()
     ABORTED_FOR_RENEWAL = enum.auto()
+    ABORTED_FOR_LOST_LABELS = enum.auto()
     UPLINK_CORRECTED = enum.auto()
     REMOVAL_REFUSED = enum.auto()
     REMOVAL_DEFERRED = enum.auto()

@@ -53,6 +53,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     has_present_parent: bool = False
     is_carrying: bool = False  # `CellLeader.is_transferring_votes` of any responder
     history_source: Natural | None = None  # a responder is fetching later decisions from it
+    lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -71,6 +72,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.has_present_parent or other.has_present_parent,
             self.is_carrying or other.is_carrying,
             other.history_source if self.history_source is None else self.history_source,
+            self.lacking_reference | other.lacking_reference,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
@@ -80,6 +82,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             taking_over=convert_set(self.taking_over),
             settled_leaders=convert_set(self.settled_leaders),
             lacking_logs=convert_set(self.lacking_logs),
+            lacking_reference=convert_set(self.lacking_reference),
         )
 
 

@@ -135,6 +135,10 @@ class FleetAcceptor(DurableAcceptor):
             return False
         return True
 
+    def adopt_confirmations(self, earlier: "FleetAcceptor") -> None:
+        """`earlier` is of this process and height, and has the only state that is not on disk."""
+        self._confirmed |= earlier._confirmed
+
     def get_proposal_hash(self) -> bytes:
         return b"" if self._verified is None else self._verified.proposal.decision.compute_hash()
 
@@ -168,5 +172,7 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a participant is not registered")
         if shortfall := epoch.registry.find_shortfall(outcome.participants, self._settings):
             raise RemoteProtocolError(shortfall)
-        encoded = EncodedLabels(is_delta=True, payload=proposal.labels)
+        if self._labels.fetch_codec(epoch) is None:
+            return None  # it may be chosen already; every read checks its labels
+        encoded = EncodedLabels(not epoch.reset_height, proposal.labels)
         return self._labels.verify_labels(epoch.round_number, encoded, outcome)

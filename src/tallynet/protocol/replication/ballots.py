@@ -33,6 +33,10 @@ class Ballots:
         self.delay_poll()
         return Ballot(self._highest_counter, self._index, self._nonce)
 
+    def continue_after(self, earlier: "Ballots") -> None:
+        """Create only ballots above those of `earlier`, an object of this process and height."""
+        self._highest_counter = max(self._highest_counter, earlier._highest_counter)
+
     def delay_poll(self) -> None:
         self.start_time = self._clock.now + self._timing.poll_interval_seconds
 

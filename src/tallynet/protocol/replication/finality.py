@@ -29,12 +29,6 @@ from tallynet.protocol.replication.freshness import Freshness
 _KEY = Key(Table.CONFIRMATIONS, 0)
 
 
-def build_final_rows(decision: Decision) -> dict[Key, bytes]:
-    """Return the rows by which a new process knows that `decision` has had its confirmations."""
-    row = encode_value((decision.compute_hash(), FINAL_STATE))
-    return {_KEY: row} if decision.needs_confirmations else {}
-
-
 class Finality:
     def __init__(
         self, environment: Environment, disk: Disk, history: History, freshness: Freshness

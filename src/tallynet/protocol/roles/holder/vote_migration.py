@@ -101,7 +101,8 @@ class VoteMigration:
 
     def _start_search(self, voter: int) -> VoteSearch:
         epoch = self._epoch
-        layouts = {h: self._history.load_aborted_layout(h) for h in reversed(epoch.aborted_heights)}
+        heights = [h for h in reversed(epoch.aborted_heights) if h >= epoch.reset_height]
+        layouts = {h: self._history.load_aborted_layout(h) for h in heights}
         cells = {h: cell for h, item in layouts.items() if (cell := item.get_cell(voter))}
         request = EvidenceRequest(epoch.height, voter)
         return VoteSearch(

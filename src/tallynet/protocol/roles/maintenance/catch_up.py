@@ -33,9 +33,9 @@ ALTERNATIVE_SOURCE_COUNT = 2
 
 
 class CatchUp:
-    """A peer enters a height only with the last final labels, which its votes are coded against.
+    """Pages are stored aside until the last one brings the last labels, if its sender has them.
 
-    So pages are stored aside until the last one brings those labels. Older labels are not needed.
+    Votes are coded against those. Older labels are not needed.
     The last page ends with its sender's last decision, whose hash covers all earlier pages.
     """
 
@@ -141,11 +141,9 @@ class CatchUp:
         is_last = bool(received) and received[-1].height == page.height - 1
         if is_last and height < page.height <= fetched.next_height:
             decisions = fetched.decisions[: page.height - height]
-            if self._store_last_labels(decisions, page):
-                self._outbox.count_mark(Mark.HISTORY_FETCHED)
-                self._apply_decisions(decisions)
-            elif sender == self._source and page.labels is None:
-                self._search_other_source()
+            self._store_last_labels(decisions, page)
+            self._outbox.count_mark(Mark.HISTORY_FETCHED)
+            self._apply_decisions(decisions)
         fetched.save_decisions()
 
     def postpone_request(self, time: float) -> None:
@@ -199,22 +197,17 @@ class CatchUp:
             if worker != self._index:
                 self._detector.send_ping(worker)
 
-    def _store_last_labels(self, decisions: list[Decision], page: HistoryPage) -> bool:
-        """Return False if `decisions` need labels that `page` does not supply."""
+    def _store_last_labels(self, decisions: list[Decision], page: HistoryPage) -> None:
         for decision in reversed(decisions):
             if isinstance(decision.outcome, Final):
-                return self._store_labels(decision.round_number, decision.outcome, page)
-        return True
+                self._store_labels(decision.round_number, decision.outcome, page.labels)
+                return
 
-    def _store_labels(self, round_number: int, final: Final, page: HistoryPage) -> bool:
-        encoded = page.labels
-        last_round = self._history.last_final_round
-        has_base = round_number == last_round + 1 and self._labels.fetch_codec(round_number)
-        if encoded is None or (encoded.is_delta and not has_base):
-            return False  # its sender lacks them, or answers a request of an earlier process
-        labels = self._labels.verify_labels(round_number, encoded, final)
-        self._labels.store_labels(round_number, encoded, labels)
-        return True
+    def _store_labels(self, round_number: int, final: Final, encoded: EncodedLabels | None) -> None:
+        """If the sender lacks them, or answers an earlier process, they are searched later."""
+        if encoded is not None and not self._labels.lacks_base(round_number, encoded):
+            labels = self._labels.verify_labels(round_number, encoded, final)
+            self._labels.store_labels(round_number, encoded, labels)
 
     def _send_gossip(self) -> None:
         """Ping any peer that can be dialled: the parent may be removed, and so never catch up.

@@ -133,8 +133,12 @@ class Repair:
             label_rounds = self._labels.list_reported_losses()
         heights = {*self._lost, *self._height_states.list_reported_losses()}
         rounds = {history.get_decision(height).round_number for height in heights}
-        rounds.update(number + 1 for number in label_rounds)  # votes are coded against them
         retained = range(history.first_retained_round, history.last_final_round + 1)
+        rounds.update(  # their votes are coded against the lost labels
+            number
+            for number in (lost_round + 1 for lost_round in label_rounds)
+            if not history.find_reset_height(number, history.height)
+        )
         return label_rounds, sorted(number for number in rounds if number in retained)
 
     def is_tally_lost(self, height: int) -> bool:
@@ -380,7 +384,9 @@ class Repair:
     def _check_base_labels(self, job: _Job, missing: list[FragmentKey]) -> None:
         """Votes are coded against the previous labels, so they are blocked or lost with those."""
         base_round = self._queue.rounds[job.height] - 1
-        if base_round in self._label_repair.list_lost_rounds():
+        if job.recovery is not None:  # the codec was reset since, which has given up these votes
+            self._lost_open.setdefault(job.height, set()).update(missing)
+        elif base_round in self._label_repair.list_lost_rounds():
             self._lost.setdefault(job.height, set()).update(missing)
             self._lost_bases[job.height] = base_round
         else:

@@ -23,6 +23,7 @@ _MARKS = {
     AbortCause.BLOCKED_CELL: Mark.ABORTED_FOR_CELL,
     AbortCause.LOST_VOTES: Mark.ABORTED_FOR_LOST_VOTE,
     AbortCause.TALLY_TIMEOUT: Mark.ABORTED_FOR_TALLY_TIMEOUT,
+    AbortCause.LOST_LABELS: Mark.ABORTED_FOR_LOST_LABELS,
     AbortCause.MEMBERSHIP: Mark.ABORTED_FOR_MEMBERSHIP,
     AbortCause.RENEWAL: Mark.ABORTED_FOR_RENEWAL,
     AbortCause.RETURNED_SERVERS: Mark.ABORTED_FOR_RENEWAL,
@@ -84,6 +85,9 @@ class AbortPolicy:
 
     def build_abort(self, fleet: FleetState) -> Abort | None:
         abort = self._supervisor.find_abort_cause() or self._find_cause_to_renew(fleet)
+        if fleet.reachable <= fleet.evidence.lacking_reference:
+            reason = "no reachable peer has the labels that the votes are coded against"
+            abort = Abort(reason, AbortCause.LOST_LABELS)
         if abort is None:
             self.reset_timeout()
             return None
@@ -96,6 +100,8 @@ class AbortPolicy:
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
             timeout = self._timing.cell_abort_timeout_seconds
+        elif abort.cause is AbortCause.LOST_LABELS:  # each running phone has connected by then
+            timeout = 2 * self._timing.heartbeat_interval_seconds
         is_due = self._is_stable(fleet.reachable, timeout)
         if abort.cause is AbortCause.LOST_VOTES:  # a report outlasts a loss that a heal has ended
             is_due &= self._supervisor.losses.find_proven_loss()[0] >= self._stable_time + timeout

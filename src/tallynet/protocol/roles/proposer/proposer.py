@@ -107,6 +107,10 @@ class Proposer:
         self._accept_number = 0  # the poll number of the last Accept
         self._has_result = False  # whether a prepared ballot has had the tally to propose
 
+    @property
+    def ballots(self) -> Ballots:
+        return self._ballots
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         first = next(self._epoch.layout.iterate_proposers(self._epoch.height))
@@ -212,7 +216,8 @@ class Proposer:
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
-        is_settled = self._is_poll_complete or not self._policy.needs_complete_poll
+        needs_all = self._policy.needs_complete_poll or bool(self._evidence.lacking_reference)
+        is_settled = self._is_poll_complete or not needs_all
         return is_settled and not self._leader.entries and is_due
 
     def _start_poll(self) -> None:
@@ -374,6 +379,7 @@ class Proposer:
             incarnations=self._prover.list_incarnations(leader, is_recovery=False)
             + self._prover.list_joining_incarnations(joins, nonces),
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
+            resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.

@@ -106,10 +106,7 @@ class Recovery:
 
 
 def describe_history_source(peer: int) -> str:
-    return (
-        f"peer {peer} has later decisions, which the survivors are still fetching. If its status "
-        "keeps reporting lost labels, stop it and run `tallynet cluster recover` on its directory"
-    )
+    return f"peer {peer} has later decisions, which the survivors are still fetching"
 
 
 def _list_peers(peers: PeerSet) -> str:

@@ -151,13 +151,17 @@ class Voter:
 
     def _find_refusal(self, digest: bytes) -> VoteState | None:
         """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
-        heights = self._epoch.aborted_heights
-        admitted = [h for h in heights if self._disk.read_row(Key(Table.ADMISSION, h)) is not None]
+        heights, reset_height = self._epoch.aborted_heights, self._epoch.reset_height
+        admitted = [
+            height
+            for height in heights
+            if height >= reset_height and self._disk.read_row(Key(Table.ADMISSION, height))
+        ]
         if self._find_earlier_attempt(digest):
             return None
         if not admitted:  # holders may carry a saved vote over although its slices are damaged
             saved = read_saved_vote(self._disk, self._epoch.round_number)
-            is_other = saved is not None and saved.digest != digest
+            is_other = saved is not None and saved.height >= reset_height and saved.digest != digest
             return VoteState.ALREADY_VOTED if is_other and self._is_fresh else None
         # An attempt before those may have admitted `digest` from a disk that is lost.
         is_certain = self._is_fresh or admitted[0] == heights.start

@@ -7,10 +7,9 @@ from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
-from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.tally_plan import count_batches, find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.tunnels import Tunnels
@@ -78,7 +77,7 @@ class HeightStates:
         disk: Disk,
         random: Random,
         history: History,
-        labels: LabelStore,
+        fetch_codec: Callable[[Epoch], VectorCodec | None],
         blobs: BlobStore,
         is_tally_lost: Callable[[int], bool],
     ) -> None:
@@ -90,7 +89,7 @@ class HeightStates:
         self._disk = disk
         self._random = random
         self._history = history
-        self._labels = labels
+        self._fetch_codec = fetch_codec
         self._blobs = blobs
         self._is_tally_lost = is_tally_lost
         self.connections = VoterConnections(environment, detector, history)
@@ -108,6 +107,21 @@ class HeightStates:
         # By aborted height of the open round. An entry outlives the store and its fragments.
         self._stored_ids: dict[int, dict[int, list[VoteId]]] = {}
 
+    def create_empty_states(self) -> "HeightStates":
+        """Return states without any stored vote, which therefore need no labels."""
+        settings = self._environment.identity.settings
+        return HeightStates(
+            self._environment,
+            self._detector,
+            self._tunnels,
+            Disk(EmptyStorage()),
+            self._random,
+            self._history,
+            lambda _: VectorCodec(settings.probe_count, settings.class_count, None),
+            self._blobs,
+            self._is_tally_lost,
+        )
+
     def get_store(self, height: int) -> VoteStore:
         history = self._history
         self._expiries[height] = self._clock.now + self._timing.demand_lease_seconds
@@ -122,7 +136,7 @@ class HeightStates:
         """Return None while the labels that the votes are coded against are being fetched."""
         store = self.get_store(height)
         if height not in self._height_states:
-            if (codec := self._labels.fetch_codec(store.epoch.round_number)) is None:
+            if (codec := self._fetch_codec(store.epoch)) is None:
                 return None
             reconstruction = FragmentReconstruction(
                 self._environment, self._detector, self._tunnels, self._disk, store, codec
