@@ -40,13 +40,13 @@ def shrink_steps(monkeypatch):
 @pytest.fixture
 def slice_counts(monkeypatch):
     """The number of slices in each call that counts some."""
-    counts, count_slices = [], VectorCodec.count_slices
+    counts, buffer_slices = [], VectorCodec.buffer_slices
 
-    def record_call(codec, slices, start, stop):
+    def record_call(codec, buffer, slices):
         counts.append(len(slices))
-        return count_slices(codec, slices, start, stop)
+        buffer_slices(codec, buffer, slices)
 
-    monkeypatch.setattr(VectorCodec, "count_slices", record_call)
+    monkeypatch.setattr(VectorCodec, "buffer_slices", record_call)
     return counts
 
 

@@ -19,8 +19,8 @@ import numpy as np
 
 from tallynet.tally.changes import decode_changes, encode_changes
 from tallynet.tally.delta import decode_delta, encode_delta
-from tallynet.tally.delta_counting import count_deltas
-from tallynet.tally.histogram import Tally, count_votes, merge_tallies
+from tallynet.tally.delta_counting import SliceBuffer
+from tallynet.tally.histogram import Tally
 from tallynet.tally.packing import compute_packed_size, pack_bits, unpack_bits
 from tallynet.tally.reference import ClassRanking
 from tallynet.tally.vector import (
@@ -105,18 +105,21 @@ class VectorCodec:
 
     def count_slices(self, slices: Sequence[bytes], start: int, stop: int) -> Tally:
         """Return the tally of one slice of each voter. Raise DecodeError if any is invalid."""
-        labels = self.get_reference_labels(start, stop)
-        messages, votes = [], []
+        self.buffer_slices(buffer := self.create_buffer(start, stop), slices)
+        return buffer.take_tally()
+
+    def create_buffer(self, start: int, stop: int) -> SliceBuffer:
+        return SliceBuffer(self.get_reference_labels(start, stop), start, self.ranking)
+
+    def buffer_slices(self, buffer: SliceBuffer, slices: Sequence[bytes]) -> None:
+        """Add one slice of each voter. If any is invalid, add none and raise DecodeError."""
+        row_count, messages, vectors = buffer.stop - buffer.start, [], []
         for payload in slices:
-            if self._is_packed(payload, len(labels), _Mode.DELTA):
-                votes.append(self._unpack_part(payload, len(labels)))
+            if self._is_packed(payload, row_count, _Mode.DELTA):
+                vectors.append(self._unpack_part(payload, row_count))
             else:
                 messages.append(payload[1:])
-        tallies = [count_deltas(messages, labels, start, self.ranking)] if messages else []
-        if votes or not messages:
-            matrix = np.array(votes, np.int32).reshape(len(votes), len(labels))
-            tallies.append(count_votes(matrix, start))
-        return merge_tallies(tallies)
+        buffer.add_slices(messages, vectors)
 
     def encode_labels(self, labels: Vector, start: int = 0) -> bytes:
         """Return the payload of the probes `start` to `start` + `len(labels)` - 1."""

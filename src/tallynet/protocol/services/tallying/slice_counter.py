@@ -14,18 +14,22 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
 from tallynet.protocol.services.tallying.work_queue import WorkGroup
+from tallynet.tally import steps
 from tallynet.tally.accumulator import Accumulator
 from tallynet.tally.codec import VectorCodec
+from tallynet.tally.delta_counting import SliceBuffer
 from tallynet.tally.paged_tally import PagedTally
-from tallynet.tally.steps import Steps
+from tallynet.tally.steps import MERGE_NANOSECONDS, Steps
 from tallynet.tally.vector import DecodeError, split_range
 
-# A step counts slices of this estimated CPU time. Until the cell closes, fewer wait for more.
-STEP_NANOSECONDS = 25_000_000
-_NANOSECONDS_PER_BYTE = 50
-_NANOSECONDS_PER_PROBE = 2
+# A step decodes slices of this estimated CPU time. Until the cell closes, fewer wait for more.
+STEP_NANOSECONDS = 10_000_000
+_NANOSECONDS_PER_BYTE = 40
+_NANOSECONDS_PER_PROBE = 4
 _NANOSECONDS_PER_SLICE = 3_000
 _REBUILD_COST_FACTOR = 3  # a rebuild decodes and hashes the whole vote
+# A key is much cheaper to sort than an entry, and each sort also visits every row.
+_SORTED_KEYS_PER_ENTRY = 4
 
 
 class SliceCounter:
@@ -47,6 +51,7 @@ class SliceCounter:
         bounds = split_range(0, codec.probe_count, cell.slice_count)
         self._range = (bounds[slice_index], bounds[slice_index + 1])
         self._accumulator = Accumulator(*self._range)
+        self._buffer: SliceBuffer | None = None  # of those of `_counted` that are not added yet
         self._counted: set[VoteKey] = set()
         self._backlog: dict[VoteKey, int] = {}  # the cost of each that is here and not counted
         self._backlog_cost = 0
@@ -120,8 +125,9 @@ class SliceCounter:
             elif self._backlog:
                 yield from self._count_votes(*self._take_backlog())
             else:
+                yield from self._flush_buffer()
                 self.tally = yield from self._accumulator.compute_total()
-                self._counted.clear()
+                self._buffer, self._counted = None, set()
                 self._on_change()
         self._is_counting = False
 
@@ -134,7 +140,7 @@ class SliceCounter:
         while self._backlog:
             yield from self._subtract_votes(*self._take_backlog())
         if self._counted - closed_set.items():  # a slice that was counted is gone
-            self._accumulator, self._counted = Accumulator(*self._range), set()
+            self._accumulator, self._buffer, self._counted = Accumulator(*self._range), None, set()
         self._is_closed_set_applied, self._is_backlog_due = True, False
         self.missing_votes = {v: None for v in closed_set.items() if v not in self._counted}
         self.add_votes(self._fragments.locations)  # in the order of the rows
@@ -157,8 +163,9 @@ class SliceCounter:
         slices = dict(self._read_slices(votes))
         if lost_votes := [vote for vote in votes if vote not in slices]:
             self._handle_lost_votes(lost_votes)
+        buffer = self._buffer = self._buffer or self._codec.create_buffer(*self._range)
         try:
-            tally = self._codec.count_slices(list(slices.values()), *self._range)
+            self._codec.buffer_slices(buffer, list(slices.values()))
         except DecodeError:
             votes = list(slices)
             if middle := len(votes) // 2:
@@ -172,10 +179,18 @@ class SliceCounter:
             return
         self._counted.update(slices)
         yield cost
-        yield from self._accumulator.add_tally(PagedTally.from_tally(tally))
+        if buffer.key_count >= _SORTED_KEYS_PER_ENTRY * steps.MAX_STEP_ENTRY_COUNT:
+            yield from self._flush_buffer()
+
+    def _flush_buffer(self) -> Steps[None]:
+        if self._buffer is not None and self._buffer.voter_count:
+            key_count, tally = self._buffer.key_count, self._buffer.take_tally()
+            yield MERGE_NANOSECONDS * key_count // 2
+            yield from self._accumulator.add_tally(PagedTally.from_tally(tally))
 
     def _subtract_votes(self, votes: list[VoteKey], cost: int) -> Steps[None]:
         self._outbox.count_mark(Mark.UNADMITTED_VOTE_SUBTRACTED)
+        yield from self._flush_buffer()  # only what the accumulator has can be subtracted
         slices = dict(self._read_slices(votes))
         tally = self._codec.count_slices(list(slices.values()), *self._range)
         self._counted.difference_update(slices)
