@@ -54,6 +54,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest EvidenceReply"
         " SettlementRequest SettlementReply"
+        " StoreBlob BlobReceipt BlobRequest BlobReply"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
     (CELL, "AdmitRequest Upload"),
@@ -102,6 +103,7 @@ def build_message(message_type, epoch):
     voter = epoch.layout.cells[0].other_voters[1]
     fragment = Fragment(voter, bytes(8), 0, b"")
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
+    values |= {"round_number": epoch.round_number}
     values |= {"voter": voter, "fragments": [fragment]}
     values |= {"state": ConfirmationState(PeerSet.from_indices([voter]))}
     values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}

@@ -128,3 +128,13 @@ async def test_torn_copy_counts_as_wiped(peer_path, tmp_path, old_name, is_in_pl
         torn_path = shutil.copytree(torn_path, peer_path, dirs_exist_ok=True)
     with open_peer(torn_path) as storage:
         assert storage.origin is DiskOrigin.RESTORED or storage.read_row(WIPED_HEIGHT_KEY) is None
+
+
+@run_async
+async def test_backup_has_the_blobs(peer_path, tmp_path):
+    key = Key(Table.BLOB, 1, b"name")
+    with open_peer(peer_path) as storage:
+        await write_batch(storage, WriteBatch({key: b"value"}, {}))
+    await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
+    with open_peer(tmp_path / "backup") as storage:
+        assert storage.read_row(key) == b"value"

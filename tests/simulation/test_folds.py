@@ -9,6 +9,7 @@ from tallynet.protocol.placement.task_graph import FOLD_KINDS
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.manifest import hash_blob
 from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.tallying import task_output
 from tallynet.tally.paged_tally import PagedTally
 from tests.simulation.support import (
@@ -25,6 +26,11 @@ PEERS = range(12)
 class SharedBlobs(dict):
     is_writable = True
 
+    def attach(self, service):
+        for name in ("store_blob", "fetch_blob", "get_silent_sources"):
+            setattr(service, name, getattr(self, name))
+        return service
+
     def store_blob(self, round_number, data):
         if self.is_writable:
             self[round_number, hash_blob(data)] = data
@@ -40,7 +46,9 @@ class SharedBlobs(dict):
 @pytest.fixture
 def blobs(monkeypatch):
     shared = SharedBlobs()
-    monkeypatch.setattr(peer_module, "UnavailableBlobs", lambda: shared)
+    monkeypatch.setattr(
+        peer_module, "BlobService", lambda *arguments: shared.attach(BlobService(*arguments))
+    )
     monkeypatch.setattr(manifests, "MAX_PART_ENTRY_COUNT", 6)
     monkeypatch.setattr(manifests, "MAX_BLOB_BYTES", 8)
     return shared

@@ -9,11 +9,13 @@ from collections.abc import Callable
 from functools import lru_cache
 from typing import Any
 
+from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.tally_plan import find_tally_plan
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
+    blobs,
     cell_log,
     dispersal,
     history,
@@ -188,6 +190,21 @@ class Sender:
                 return True
         return plan.is_consumer(self.index, edge)
 
+    def is_keeper_or_reader(self, message: blobs.BlobRequest) -> bool:
+        """Two sums can differ by one vote, so only servers get any but a round's last one."""
+        authorizer, chain, number = self._authorizer, self._authorizer.chain, message.round_number
+        if not chain.first_retained_round <= number <= chain.epoch.round_number:
+            return False
+        if (stored := chain.find_final_sum(number)) is None:
+            return self.is_server(message)
+        permission = message.permission
+        is_own = permission is None or permission.reader == self.index
+        return self.is_registered(message) and (
+            message.blob_hash == stored.manifest_hash
+            or (is_own and authorizer.is_tally_permitted(number, permission))
+            or bool(get_current_keepers(chain).get_indices(self.index, message.blob_hash))
+        )
+
     def _is_custodian_of(self, voter: int) -> bool:
         return self.index == voter or self._custody.is_custodian(self.index, voter)
 
@@ -256,6 +273,10 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     history.ConfirmationRequest: Sender.is_server_or_confirming_peer,
     history.ConfirmationReply: Sender.is_server_or_confirming_peer,
     # Votes and tallies.
+    blobs.StoreBlob: Sender.is_server,
+    blobs.BlobReceipt: Sender.is_server,
+    blobs.BlobRequest: Sender.is_keeper_or_reader,
+    blobs.BlobReply: Sender.is_server,
     tallying.ClosedSetRequest: Sender.is_server_or_voter_of_named_cell,
     tallying.ClosedSetReply: Sender.is_server_or_voter_of_named_cell,
     tallying.FragmentsRequest: Sender.is_custodian,

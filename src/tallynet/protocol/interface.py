@@ -29,6 +29,7 @@ class Table(enum.IntEnum):
     DUPLICATE_INDICES = 11  # index 0: the indices for which this peer has refused a second key
     CONFIRMATIONS = 12  # index 0: the hash of the last `Final` decision, and its confirmations
     FETCHED_DECISION = 13  # by height: one that a catch-up has fetched, and not applied yet
+    BLOB = 20  # by round: a fragment, named by the blob's hash and one byte for its index
 
 
 class Key(NamedTuple):
@@ -60,6 +61,7 @@ class WriteBatch(Struct):
     truncations: dict[Table, int]
     # Applied before `rows`: delete each row of the table whose `Key.number` is at least the value.
     discards: dict[Table, int] = {}
+    deletions: set[Key] = set()  # none of them is in `rows`
 
 
 class Effects(Struct):

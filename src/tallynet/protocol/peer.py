@@ -77,12 +77,12 @@ from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan, describe_history_source
+from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
-from tallynet.protocol.services.tallying.stored_sums import UnavailableBlobs
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
@@ -154,6 +154,7 @@ class Peer:
             environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
         )
         self._labels = LabelStore(environment, detector, disk, history)
+        self._blobs = BlobService(environment, detector, disk, history, self._is_link_busy)
         self._height_states = HeightStates(
             environment,
             detector,
@@ -162,7 +163,7 @@ class Peer:
             random,
             history,
             self._labels.fetch_codec,
-            UnavailableBlobs(),
+            self._blobs,
             is_tally_lost,
         )
         self._authorizer = Authorizer(
@@ -219,6 +220,7 @@ class Peer:
             FreshnessReply: self._handle_freshness_reply,
             JoinRequest: self._handle_join_request,
             RemovalReply: self._handle_removal_reply,
+            **self._blobs.handlers,
         }
         self._dispatcher = Dispatcher(
             environment,
@@ -322,6 +324,7 @@ class Peer:
         self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
+        self._blobs.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
         self._attempt = self._attempt or self._start_attempt()
@@ -441,6 +444,9 @@ class Peer:
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
+    def _is_link_busy(self) -> bool:
+        return self._attempt is not None and self._attempt.is_link_busy
+
     # Messages
 
     def _get_attempt_handlers(self) -> Handlers | None:
@@ -559,6 +565,7 @@ class Peer:
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._detector.handle_new_height()
         self._tunnels.handle_new_height()
+        self._blobs.gate.handle_decision()
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)

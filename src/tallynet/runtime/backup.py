@@ -6,6 +6,7 @@ import shutil
 from pathlib import Path
 
 from tallynet.errors import OperatorError
+from tallynet.runtime.blob_files import copy_blob_files
 from tallynet.runtime.commit_counter import get_counter_path, read_commit_record
 from tallynet.runtime.commit_marker import UNMATCHED_STAMP
 from tallynet.runtime.database import (
@@ -50,6 +51,7 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
         try:
             _copy_database(source, destination)
             asyncio.run(_verify_database(destination, owner, commit_count))
+            copy_blob_files(directory.state_path, staging_path / STATE_NAME)
         except DatabaseDamagedError as error:
             raise OperatorError(
                 f"{source} is damaged: {error}. Restart the peer, which repairs it, and repeat "

@@ -208,6 +208,10 @@ def commit_batch(cursor: sqlite3.Cursor, batch: WriteBatch, header: Header) -> N
             cursor.execute(
                 "DELETE FROM entries WHERE kind = ? AND number >= ?", (int(table), start)
             )
+        cursor.executemany(
+            "DELETE FROM entries WHERE kind = ? AND number = ? AND name = ?",
+            ((int(table), number, name) for table, number, name in batch.deletions),
+        )
         write_rows(cursor, [(HEADER_KEY, msgspec.msgpack.encode(header)), *batch.rows.items()])
         for table, limit in batch.truncations.items():
             cursor.execute("DELETE FROM entries WHERE kind = ? AND number < ?", (int(table), limit))

@@ -22,6 +22,13 @@ class IntervalSet:
 
     def add_number(self, number: int) -> None:
         """Add a number that is not in the set."""
+        self._toggle_number(number)
+
+    def remove_number(self, number: int) -> None:
+        """Remove a number that is in the set."""
+        self._toggle_number(number)
+
+    def _toggle_number(self, number: int) -> None:
         for bound in (number, number + 1):
             index = bisect_left(self._bounds, bound)
             if index < len(self._bounds) and self._bounds[index] == bound:
@@ -77,6 +84,16 @@ class KeyIndex:
         else:
             self._unnamed[table].add_number(number)
         self.key_count += 1
+
+    def remove_key(self, table: int, number: int, name: bytes) -> None:
+        """Remove a key that is in the index."""
+        if not name:
+            self._unnamed[table].remove_number(number)
+        elif len(hashes := self._name_hashes[table][number]) > 1:
+            hashes.remove(hash(name))
+        else:
+            del self._name_hashes[table][number]
+        self.key_count -= 1
 
     def truncate_table(self, table: int, limit: int) -> None:
         """Remove the keys of `table` whose number is below `limit`."""

@@ -9,6 +9,7 @@ from typing import Any
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.genesis import Member
 from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.runtime.blob_files import BlobFiles, split_batch
 from tallynet.runtime.commit_counter import CommitCounter, CommitRecord, get_counter_path
 from tallynet.runtime.database import (
     DATABASE_FORMAT_VERSION,
@@ -91,6 +92,7 @@ class Storage:
             self._sync_recovered_commits()
             self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
             self._file_states = {file: file.stat() for file in list_database_files(path)}
+            self._blobs = BlobFiles(path.parent)
             self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
 
@@ -109,6 +111,8 @@ class Storage:
             self._witnessed_count = witness.commit_count
 
     def read_row(self, key: Key) -> bytes | None:
+        if key.table is Table.BLOB:
+            return self._blobs.read_row(key)
         if not self._index.has_key(*key):
             return None
         values = self._select_values(SELECT_ROW, (int(key.table), key.number, key.name))
@@ -117,6 +121,7 @@ class Storage:
         return values[key.name]
 
     def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
+        assert table is not Table.BLOB, "a round's blobs must not be in memory at once"
         if not (expected_count := self._index.count_names(table, number)):
             return {}
         values = self._select_values(SELECT_GROUP, (int(table), number))
@@ -125,6 +130,8 @@ class Storage:
         return values
 
     def list_names(self, table: Table, number: int) -> list[bytes]:
+        if table is Table.BLOB:
+            return self._blobs.list_names(number)
         if not (expected_count := self._index.count_names(table, number)):
             return []
         with translate_errors(self._path):
@@ -139,8 +146,14 @@ class Storage:
 
         At most one write is outstanding. After `StorageUnavailableError`, retry the same batch.
         """
+        batch, blob_batch = split_batch(batch)
+        self._blobs.remove_names(blob_batch)
         for table, start in batch.discards.items():
             self._index.discard_keys(table, start)
+        for key in batch.deletions:
+            if self._index.has_key(*key):
+                self._index.remove_key(*key)
+                self._is_checkpoint_due |= key.table in _VOTE_TABLES
         for table, limit in batch.truncations.items():
             key_count = self._index.key_count
             self._index.truncate_table(table, limit)
@@ -172,16 +185,19 @@ class Storage:
                 if self._is_upgrading:
                     erase_free_pages(self._write_cursor)
                     self._is_upgrading, self._is_checkpoint_due = False, True
+                self._blobs.write_files(blob_batch)
                 commit_batch(self._write_cursor, batch, header)
                 self._check_files()
                 self._counter.write_record(record)
                 if self._witness is not None:
                     self._witness.write_record(record)
                 self._run_due_checkpoint(record.commit_count)
+                self._blobs.delete_files(blob_batch)  # after the decision that allows it
 
         def finish_write(error: Exception | None) -> None:
             if error is None:
                 self.commit_count = commit_count
+                self._blobs.add_names(blob_batch)
                 for key in new_keys:
                     self._index.add_key(*key)
             on_done(error)

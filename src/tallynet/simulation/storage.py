@@ -31,6 +31,8 @@ class Storage:
     def apply_batch(self, batch: WriteBatch) -> None:
         for table, start in batch.discards.items():
             self.tables[table] = {n: rows for n, rows in self.tables[table].items() if n < start}
+        for table, number, name in batch.deletions:
+            self._delete_row(table, number, name)
         for (table, number, name), value in batch.rows.items():
             self.tables[table][number] = {**self.read_rows(table, number), name: value}
         for table, first_kept_number in batch.truncations.items():
@@ -67,11 +69,13 @@ class Storage:
         if any(key.table is Table.DECISION for key in keys):
             self.lost_height = max(self.lost_height, *self.tables[Table.DECISION])
         for table, number, name in keys:
-            rows = {n: v for n, v in self.tables[table].pop(number).items() if n != name}
-            if rows:
-                self.tables[table][number] = rows
+            self._delete_row(table, number, name)
             if table is Table.ACCEPTOR:
                 self.lost_height = max(self.lost_height, number)
         if (row := self.read_row(WIPED_HEIGHT_KEY)) is not None:
             row = raise_wiped_height(row, self.list_keys(), keys)
             self.apply_batch(WriteBatch({WIPED_HEIGHT_KEY: row}, {}))
+
+    def _delete_row(self, table: Table, number: int, name: bytes) -> None:
+        if rows := {n: v for n, v in self.tables[table].pop(number, {}).items() if n != name}:
+            self.tables[table][number] = rows

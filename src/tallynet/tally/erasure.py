@@ -8,7 +8,7 @@ without the extension; a parity fragment is one byte longer than the longest sli
 The reasons for not using a library are in journal/decisions/erasure-code.md.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache, lru_cache
 
 import numpy as np
@@ -29,9 +29,16 @@ def encode_fragments(slices: Sequence[bytes], fragment_count: int) -> list[bytes
     """Return `slices`, followed by parity up to `fragment_count` fragments in all."""
     slice_count = len(slices)
     _check_counts(slice_count, fragment_count)
-    size = max(map(len, slices)) + len(_TERMINATOR)
-    shards = {index: _pad_slice(payload, size) for index, payload in enumerate(slices)}
-    return [*slices, *_interpolate_shards(shards, range(slice_count, fragment_count))]
+    return [*slices, *_interpolate_shards(_pad_slices(slices), range(slice_count, fragment_count))]
+
+
+def select_fragments(slices: Sequence[bytes], indices: Iterable[int]) -> dict[int, bytes]:
+    """Return those fragments of `encode_fragments` that have `indices`, and compute no other."""
+    fragments = {index: slices[index] if index < len(slices) else b"" for index in indices}
+    _check_counts(len(slices), max(len(slices), max(fragments) + 1))
+    parity_indices = [index for index in fragments if index >= len(slices)]
+    parity = _interpolate_shards(_pad_slices(slices), parity_indices)
+    return fragments | dict(zip(parity_indices, parity, strict=True))
 
 
 def decode_fragments(
@@ -71,6 +78,11 @@ def _check_counts(slice_count: int, fragment_count: int) -> None:
             f"slice_count is {slice_count} and fragment_count is {fragment_count};"
             f" expected 1 <= slice_count <= fragment_count <= {MAXIMUM_FRAGMENT_COUNT}"
         )
+
+
+def _pad_slices(slices: Sequence[bytes]) -> dict[int, bytes]:
+    size = max(map(len, slices)) + len(_TERMINATOR)
+    return {index: _pad_slice(payload, size) for index, payload in enumerate(slices)}
 
 
 def _pad_slice(payload: bytes, size: int) -> bytes:

@@ -18,7 +18,7 @@ from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.placement.layout import Layout, build_layout
 from tallynet.protocol.placement.placement import build_placement
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
-from tallynet.protocol.records.batch import Batch
+from tallynet.protocol.records.batch import Batch, Sum
 from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
     Abort,
@@ -172,6 +172,13 @@ class History:
             return self._ledger
         return self._get_final_ledger(round_number, self._sum_heights.get(round_number, 0))
 
+    def find_final_sum(self, round_number: int) -> Sum | None:
+        """Return the stored tally of a final, retained round, once a decision has recorded it."""
+        if round_number > self.last_final_round or round_number not in self._sum_heights:
+            return None
+        ledger = self.get_ledger(round_number)
+        return None if ledger.batches else ledger.sum
+
     def find_batch(self, round_number: int, voter: int) -> Batch | None:
         """Return the batch that has listed `voter`, also if it is in the sum. None if unlisted."""
         ledger = self.get_ledger(round_number)
@@ -204,6 +211,7 @@ class History:
         """Delete the votes of rounds that are no longer retained, and the logs of final rounds."""
         disk, first_round = self._disk, self.first_retained_round
         disk.truncate_table(Table.VOTE, first_round)
+        disk.truncate_table(Table.BLOB, first_round)
         for table in (Table.FRAGMENT, Table.CLOSED_SET):
             disk.truncate_table(table, self.list_heights(first_round).start)
         # The logs of aborted attempts are kept to tell which of two vectors to carry over.

@@ -32,6 +32,10 @@ def raise_wiped_height(
     return encode_value(max([decode_value(row, int), *heights]))
 
 
+def _list_deleted_names(batch: WriteBatch, table: Table, number: int) -> list[bytes]:
+    return [key.name for key in batch.deletions if key[:2] == (table, number)]
+
+
 class EmptyStorage:
     """A `StorageReader` without rows."""
 
@@ -62,6 +66,8 @@ class Disk:
         for batch in filter(None, (self._next, self._outstanding)):
             if key in batch.rows or key.number >= batch.discards.get(key.table, math.inf):
                 return batch.rows.get(key)
+            if key in batch.deletions:
+                return None
         return self._reader.read_row(key)
 
     def read_rows(self, table: Table, number: int) -> dict[bytes, bytes]:
@@ -70,6 +76,8 @@ class Disk:
             if number >= batch.discards.get(table, math.inf):
                 rows = {}
             rows |= {k.name: v for k, v in batch.rows.items() if k[:2] == (table, number)}
+            for name in _list_deleted_names(batch, table, number):
+                rows.pop(name, None)
         return rows
 
     def list_names(self, table: Table, number: int) -> set[bytes]:
@@ -79,6 +87,7 @@ class Disk:
             if number >= batch.discards.get(table, math.inf):
                 names = set()
             names.update(key.name for key in batch.rows if key[:2] == (table, number))
+            names.difference_update(_list_deleted_names(batch, table, number))
         return names
 
     def list_unsynced_numbers(self, table: Table) -> list[int]:
@@ -92,6 +101,12 @@ class Disk:
     def write_row(self, key: Key, value: bytes) -> None:
         """Add the row to the next batch, which is written once something requests a sync."""
         self._next.rows[key] = value
+        self._next.deletions.discard(key)
+
+    def delete_row(self, key: Key) -> None:
+        """Like `write_row`, it takes effect on the disk together with every earlier write."""
+        self._next.rows.pop(key, None)
+        self._next.deletions.add(key)
 
     def truncate_table(self, table: Table, first_kept_number: int) -> None:
         self._next.truncations[table] = first_kept_number
@@ -102,7 +117,9 @@ class Disk:
         discards[table] = min(first_number, discards.get(table, first_number))
 
     def request_sync(self) -> None:
-        self._is_sync_requested = bool(self._next.rows)
+        self._is_sync_requested = self._is_sync_requested or bool(
+            self._next.rows or self._next.deletions
+        )
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:
         """Call `callback` once every row that has been written so far is fsynced."""

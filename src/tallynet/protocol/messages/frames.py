@@ -5,6 +5,7 @@ import operator
 from types import GenericAlias
 
 from tallynet.protocol.messages import (
+    blobs,
     cell_log,
     dispersal,
     history,
@@ -23,7 +24,18 @@ from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 WIRE_VERSION = 7
 LARGE_FRAME_BYTES = 3_000
 
-_MODULES = (cell_log, dispersal, history, links, membership, monitoring, relay, reports, tallying)
+_MODULES = (
+    blobs,
+    cell_log,
+    dispersal,
+    history,
+    links,
+    membership,
+    monitoring,
+    relay,
+    reports,
+    tallying,
+)
 MESSAGE_TYPES = tuple(
     value
     for module in _MODULES

@@ -5,7 +5,6 @@ that it outlives them. It is one blob, unless a single row exceeds `MAX_BLOB_BYT
 """
 
 import bisect
-import hashlib
 from collections.abc import Sequence
 from functools import lru_cache
 
@@ -14,12 +13,12 @@ from msgspec import Struct
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.batch import Sum
+from tallynet.protocol.records.blob import MAX_BLOB_BYTES, hash_blob
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import Tally
 from tallynet.tally.tally_codec import decode_tally, encode_tally
 
-MAX_BLOB_BYTES = 2**18
 # An entry takes 2 to 3 bytes. A read decodes whole parts, each in about 4 ms.
 MAX_PART_ENTRY_COUNT = 2**16
 
@@ -50,10 +49,6 @@ class Manifest(Struct, frozen=True, array_like=True):
         """Return those that have one of the rows `start` to `stop` - 1."""
         first = bisect.bisect(self.parts, start, key=lambda part: part.stop)
         return self.parts[first : bisect.bisect_left(self.parts, stop, key=lambda part: part.start)]
-
-
-def hash_blob(data: bytes) -> bytes:
-    return hashlib.sha256(data).digest()
 
 
 def encode_part(tally: Tally, settings: Settings) -> tuple[TallyPart, list[bytes]]:

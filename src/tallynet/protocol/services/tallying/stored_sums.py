@@ -30,19 +30,6 @@ class BlobStore(Protocol):
         """Return the keepers that have not answered, if a fetch has failed."""
 
 
-class UnavailableBlobs:
-    """The `BlobStore` of a network without keepers."""
-
-    def store_blob(self, round_number: int, data: bytes) -> bool:
-        return False
-
-    def fetch_blob(self, round_number: int, blob_hash: bytes) -> bytes | None:
-        return None
-
-    def get_silent_sources(self, round_number: int, blob_hash: bytes) -> PeerSet | None:
-        return None
-
-
 class PendingTally(NamedTuple):
     """The answer to a demand for a tally that is not here yet."""
 

@@ -1,0 +1,18 @@
+"""The keepers that the chain names at this peer's height."""
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.placement.keepers import MAX_WHOLE_COPY_COUNT, Keepers, build_keepers
+
+
+def get_remaining_servers(history: History) -> PeerSet:
+    return history.epoch.registry.servers - history.epoch.layout.leaving
+
+
+def get_current_keepers(history: History) -> Keepers:
+    """A short absence moves no fragment, unless a leaving server waits for its successors."""
+    epoch, servers = history.epoch, get_remaining_servers(history)
+    if len(servers) > MAX_WHOLE_COPY_COUNT:
+        present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
+        servers = (servers & present) or servers
+    return build_keepers(servers, len(epoch.registry.acceptors))

@@ -1,0 +1,100 @@
+"""Which servers store which fragments of a blob.
+
+A blob's hash selects one of `GROUP_COUNT` groups. Each group ranks the servers by a hash, and the
+first `GROUP_SIZE` are its *keepers*. A keeper's fragment indices also come from a hash of its peer
+index. So a server that joins or leaves changes the share of few others.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property, lru_cache
+from itertools import count, islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.placement.placement import (
+    TOLERATED_LOSS_PERCENT,
+    count_required_fragments,
+    mix_integers,
+)
+from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
+
+GROUP_COUNT = 4
+GROUP_SIZE = 32
+MAX_WHOLE_COPY_COUNT = 7  # in a group of up to this size, each keeper has the blob itself
+# If the tolerated loss is likelier than this to leave a group too few keepers, their shares double.
+MAX_GROUP_LOSS_PROBABILITY = 1e-5
+
+Shares = Mapping[int, tuple[int, ...]]  # fragment indices by keeper
+
+
+def get_blob_group(blob_hash: bytes) -> int:
+    return blob_hash[0] % GROUP_COUNT
+
+
+class Keepers:
+    def __init__(self, servers: PeerSet, acceptor_count: int) -> None:
+        """The tolerated loss is a share of `acceptor_count`, and may consist of `servers` only."""
+        self.servers = servers
+        self._acceptor_count = acceptor_count
+
+    @cached_property
+    def groups(self) -> list[Shares]:
+        return [self.assign_shares(group, lambda _: True) for group in range(GROUP_COUNT)]
+
+    def get_indices(self, peer: int, blob_hash: bytes) -> tuple[int, ...]:
+        return self.groups[get_blob_group(blob_hash)].get(peer, ())
+
+    def is_keeper(self, peer: int) -> bool:
+        return any(peer in shares for shares in self.groups)
+
+    def iterate_candidates(self, group: int) -> Iterator[int]:
+        """Yield all servers: the keepers, and then their substitutes."""
+        return map(int, self._rankings[group])
+
+    def assign_shares(self, group: int, is_available: Callable[[int], bool]) -> Shares:
+        peers = list(islice(filter(is_available, self.iterate_candidates(group)), GROUP_SIZE))
+        if len(peers) <= MAX_WHOLE_COPY_COUNT:
+            return dict.fromkeys(peers, (WHOLE_INDEX,))
+        # Any quarter of the group rebuilds a blob.
+        share_size = math.ceil(DATA_FRAGMENT_COUNT / math.ceil(len(peers) / 4))
+        return _assign_indices(tuple(peers), max(share_size, 2 if self._are_servers_scarce else 1))
+
+    @cached_property
+    def _rankings(self) -> list[NDArray[np.uint64]]:
+        peers = np.fromiter(self.servers, np.uint64)
+        hashes = (mix_integers(np.full_like(peers, group), peers) for group in range(GROUP_COUNT))
+        return [peers[np.argsort(values, kind="stable")] for values in hashes]
+
+    @cached_property
+    def _are_servers_scarce(self) -> bool:
+        """Whether the tolerated loss may leave too few of the keepers that a writer waits for."""
+        server_count = len(self.servers)
+        if server_count <= GROUP_SIZE:  # the loss of a share of them takes that share of a group
+            return False
+        lost_count = min(server_count, self._acceptor_count * TOLERATED_LOSS_PERCENT // 100)
+        stored_count = count_required_fragments(GROUP_SIZE)
+        fatal_count = sum(  # hypergeometric
+            math.comb(server_count - lost_count, left) * math.comb(lost_count, stored_count - left)
+            for left in range(DATA_FRAGMENT_COUNT)
+        )
+        return fatal_count / math.comb(server_count, stored_count) > MAX_GROUP_LOSS_PROBABILITY
+
+
+@lru_cache(maxsize=2 * GROUP_COUNT)
+def _assign_indices(peers: tuple[int, ...], share_size: int) -> Shares:
+    """Give each peer its first free indices. The first ones do not depend on `share_size`."""
+    shares: dict[int, tuple[int, ...]] = dict.fromkeys(peers, ())
+    used: set[int] = set()
+    for peer in peers * share_size:
+        indices = (mix_integers(peer, probe) % WHOLE_INDEX for probe in count())
+        used.add(index := next(index for index in indices if index not in used))
+        shares[peer] += (index,)
+    return shares
+
+
+@lru_cache(maxsize=2)
+def build_keepers(servers: PeerSet, acceptor_count: int) -> Keepers:
+    return Keepers(servers, acceptor_count)

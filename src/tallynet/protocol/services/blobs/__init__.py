@@ -1,0 +1,1 @@
+"""Stores immutable values on their keepers, and fetches them. See journal/decisions/blobs.md."""

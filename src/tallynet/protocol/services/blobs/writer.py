@@ -1,0 +1,117 @@
+"""Sends blobs to their keepers. A substitute gets the share of one that does not answer."""
+
+from dataclasses import dataclass, field
+
+from tallynet.protocol.chain.current_keepers import get_current_keepers, get_remaining_servers
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
+from tallynet.protocol.placement.keepers import GROUP_SIZE, get_blob_group
+from tallynet.protocol.placement.placement import count_required_fragments
+from tallynet.protocol.records.blob import (
+    MAX_BLOB_BYTES,
+    count_share_bytes,
+    covers_indices,
+    encode_blob,
+    hash_blob,
+)
+from tallynet.protocol.services.blobs.transfer_gate import TransferGate
+
+# No further share is sent while this much is unanswered, so a vote waits behind little of it.
+WINDOW_BYTES = 64_000
+
+
+@dataclass(eq=False)
+class _Write:
+    round_number: int
+    data: bytes
+    blob_hash: bytes
+    retries: Retries
+    expiry: float = 0.0
+    receipts: dict[int, set[int]] = field(default_factory=dict)  # fragment indices by server
+    # The heights at which enough keepers, and all of them, were found to have their shares.
+    stored_height: int = 0
+    complete_height: int = 0
+
+
+class BlobWriter:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        history: History,
+        gate: TransferGate,
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._history = history
+        self._gate = gate
+        self._writes: dict[tuple[int, bytes], _Write] = {}  # by round and data
+
+    def store_blob(self, round_number: int, data: bytes) -> bool:
+        """Return whether enough of this height's keepers have fsynced `data`. Repeat until then."""
+        assert len(data) <= MAX_BLOB_BYTES
+        if (write := self._writes.get((round_number, data))) is None:
+            write = _Write(round_number, data, hash_blob(data), self._detector.create_retries())
+            self._writes[round_number, data] = write
+            self._clock.schedule_check(self._clock.now)
+        write.expiry = self._clock.now + self._timing.demand_lease_seconds
+        if write.stored_height != self._history.height:
+            self._clock.schedule_tick()
+        return write.stored_height == self._history.height
+
+    def handle_receipt(self, sender: int, receipt: BlobReceipt) -> None:
+        for write in self._writes.values():
+            if (write.round_number, write.blob_hash) == (receipt.round_number, receipt.blob_hash):
+                write.receipts.setdefault(sender, set()).update(receipt.indices)
+                self._clock.schedule_check(self._clock.now)
+
+    def check_timeouts(self) -> None:
+        now, height = self._clock.now, self._history.height
+        self._writes = {key: write for key, write in self._writes.items() if now < write.expiry}
+        writes = [write for write in self._writes.values() if write.complete_height != height]
+        if not writes or not self._gate.check_gate():
+            return
+        self._clock.schedule_tick()
+        free_bytes = WINDOW_BYTES
+        for write in writes:
+            if free_bytes > 0:
+                free_bytes = self._advance_write(write, free_bytes)
+
+    def _advance_write(self, write: _Write, free_bytes: int) -> int:
+        """Send the shares that fit into `free_bytes`, and return what is left of those."""
+        height = self._history.height
+        shares = get_current_keepers(self._history).assign_shares(
+            get_blob_group(write.blob_hash),
+            lambda peer: peer in write.receipts or self._detector.watch_peer(peer),
+        )
+        pending = [
+            peer
+            for peer, indices in shares.items()
+            if not covers_indices(write.receipts.get(peer, ()), indices)
+        ]
+        if self._is_sufficient(len(shares) - len(pending), len(shares)):
+            if write.stored_height != height:
+                self._clock.schedule_check(self._clock.now)  # for the caller of `store_blob`
+            write.stored_height = height
+            write.complete_height = 0 if pending else height
+        for peer in pending:
+            if not self._detector.watch_peer(peer):  # its receipt is for another share
+                write.receipts.pop(peer, None)
+            elif free_bytes > 0:
+                if write.retries.should_transmit((peer, shares[peer]), peer):
+                    fragments = encode_blob(write.data, shares[peer])
+                    message = StoreBlob(height, write.round_number, write.blob_hash, fragments)
+                    self._outbox.send_message(peer, message)
+                free_bytes -= count_share_bytes(len(write.data), shares[peer])
+        return free_bytes
+
+    def _is_sufficient(self, stored_count: int, keeper_count: int) -> bool:
+        """Otherwise the few servers that this peer reaches would have the only copies."""
+        group_size = min(GROUP_SIZE, len(get_remaining_servers(self._history)))
+        has_majority = 2 * stored_count > group_size
+        return has_majority and stored_count >= count_required_fragments(keeper_count)

@@ -1,0 +1,137 @@
+"""The rows of `Table.BLOB`, as one file each: `state/blobs/ROUND/NAME`, with the name in hex.
+
+They are outside the database because they are most of a server's data. A start reads only their
+names, and a damaged one costs nothing else. A file is a little-endian CRC-32 and the value.
+"""
+
+import contextlib
+import errno
+import os
+import re
+import shutil
+from pathlib import Path
+
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.runtime.database import compute_checksum, translate_errors
+from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, write_new_file
+from tallynet.runtime.logs import log_warning
+
+BLOB_DIRECTORY_NAME = "blobs"
+_CHECKSUM_BYTES = 4
+_PARTIAL_NAME = "partial"  # of the file that is being written
+_ROUND_PATTERN, _NAME_PATTERN = re.compile("[1-9][0-9]*"), re.compile("(?:[0-9a-f]{2})+")
+_LOSS_ERRORS = (errno.ENOENT, errno.ENOTDIR, errno.EIO)
+
+
+class BlobFiles:
+    """`write_files` and `delete_files` run in the writer's thread, and use no index."""
+
+    def __init__(self, state_path: Path) -> None:
+        self._path = state_path / BLOB_DIRECTORY_NAME
+        self._names: dict[int, set[bytes]] = {}  # by round: of the files that are fsynced
+        for round_number in self._list_rounds():
+            names = filter(_NAME_PATTERN.fullmatch, os.listdir(self._path / str(round_number)))
+            self._names[round_number] = set(map(bytes.fromhex, names))
+
+    def list_names(self, round_number: int) -> list[bytes]:
+        return list(self._names.get(round_number, ()))
+
+    def read_row(self, key: Key) -> bytes | None:
+        """Return None for a file that cannot be read. Only a damaged one leaves `list_names`."""
+        if key.name not in self._names.get(key.number, ()):
+            return None
+        try:
+            content = self._get_path(key).read_bytes()
+        except OSError as error:
+            if error.errno not in _LOSS_ERRORS:
+                return None
+            content = b""
+        if content[:_CHECKSUM_BYTES] == _encode_checksum(key, value := content[_CHECKSUM_BYTES:]):
+            return value
+        log_warning("blob_damaged", path=str(self._get_path(key)))
+        self._names[key.number].remove(key.name)
+        return None
+
+    def remove_names(self, batch: WriteBatch) -> None:
+        """Call it before the files of `batch` are deleted."""
+        for key in batch.deletions:
+            self._names.get(key.number, set()).discard(key.name)
+        first_round = batch.truncations.get(Table.BLOB, 0)
+        self._names = {number: n for number, n in self._names.items() if number >= first_round}
+
+    def add_names(self, batch: WriteBatch) -> None:
+        """Call it once the files of `batch` are fsynced."""
+        for key in batch.rows:
+            if key.number >= batch.truncations.get(Table.BLOB, 0):
+                self._names.setdefault(key.number, set()).add(key.name)
+
+    def write_files(self, batch: WriteBatch) -> None:
+        directories = {self._get_path(key).parent for key in batch.rows}
+        if not directories:
+            return
+        for directory in (self._path, *directories):
+            if not directory.is_dir():
+                directory.mkdir(PRIVATE_DIRECTORY_MODE)
+                sync_directory(directory.parent)
+        partial_path = self._path / _PARTIAL_NAME
+        partial_path.unlink(missing_ok=True)
+        for key, value in batch.rows.items():
+            write_new_file(partial_path, _encode_checksum(key, value) + value)
+            partial_path.replace(self._get_path(key))
+        for directory in directories:
+            sync_directory(directory)
+
+    def delete_files(self, batch: WriteBatch) -> None:
+        """It syncs nothing: a file that a crash brings back is deleted again."""
+        for key in batch.deletions:
+            self._get_path(key).unlink(missing_ok=True)
+        if (first_round := batch.truncations.get(Table.BLOB)) is not None:
+            for round_number in self._list_rounds():
+                if round_number < first_round:
+                    shutil.rmtree(self._path / str(round_number))
+
+    def _list_rounds(self) -> list[int]:
+        with contextlib.suppress(FileNotFoundError):
+            return list(map(int, filter(_ROUND_PATTERN.fullmatch, os.listdir(self._path))))
+        return []
+
+    def _get_path(self, key: Key) -> Path:
+        return self._path / str(key.number) / key.name.hex()
+
+
+def copy_blob_files(state_path: Path, destination_state_path: Path) -> None:
+    """Copy the database first: a running peer has the blobs before the decision that names them."""
+    source, destination = (
+        state_path / BLOB_DIRECTORY_NAME,
+        destination_state_path / BLOB_DIRECTORY_NAME,
+    )
+    with translate_errors(destination):
+        for directory, _, names in os.walk(source):
+            target = destination / Path(directory).relative_to(source)
+            target.mkdir(PRIVATE_DIRECTORY_MODE)
+            for name in filter(_NAME_PATTERN.fullmatch, names):
+                with contextlib.suppress(FileNotFoundError):  # its round has expired since
+                    shutil.copy(Path(directory, name), target)
+
+
+def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:
+    """Return the part of `batch` for the database, and that for `BlobFiles`."""
+    assert Table.BLOB not in batch.discards
+
+    def select_part(is_blob: bool) -> WriteBatch:
+        return WriteBatch(
+            {key: row for key, row in batch.rows.items() if (key.table is Table.BLOB) == is_blob},
+            {
+                table: n
+                for table, n in batch.truncations.items()
+                if (table is Table.BLOB) == is_blob
+            },
+            batch.discards,
+            {key for key in batch.deletions if (key.table is Table.BLOB) == is_blob},
+        )
+
+    return select_part(is_blob=False), select_part(is_blob=True)
+
+
+def _encode_checksum(key: Key, value: bytes) -> bytes:
+    return compute_checksum(*key, value).to_bytes(_CHECKSUM_BYTES, "little")

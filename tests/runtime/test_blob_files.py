@@ -1,0 +1,91 @@
+"""Blobs are files beside the database: a start reads none, and damage costs only that one."""
+
+import errno
+from pathlib import Path
+
+import pytest
+
+from tallynet.protocol.interface import Key, Table, WriteBatch
+from tallynet.runtime.blob_files import BLOB_DIRECTORY_NAME
+from tests.runtime.databases import open_database, write_batch
+from tests.runtime.support import run_async
+
+FIRST, SECOND, LATER = Key(Table.BLOB, 1, b"a"), Key(Table.BLOB, 1, b"b"), Key(Table.BLOB, 2, b"a")
+VOTE = Key(Table.FRAGMENT, 2, b"a")
+ROWS = {FIRST: b"first", SECOND: b"", LATER: b"later", VOTE: b"the fragment of a vote"}
+
+
+async def store_rows(state_path):
+    with open_database(state_path) as storage:
+        await write_batch(storage, WriteBatch(ROWS, {}))
+
+
+def list_files(state_path):
+    root = state_path / BLOB_DIRECTORY_NAME
+    return sorted(str(path.relative_to(root)) for path in root.rglob("*") if path.is_file())
+
+
+def fail_reads(monkeypatch, code):
+    def read_bytes(path):
+        raise OSError(code, "injected")
+
+    monkeypatch.setattr(Path, "read_bytes", read_bytes)
+
+
+@run_async
+async def test_blobs_survive_a_restart_and_are_deleted_by_name_or_round(tmp_path):
+    await store_rows(tmp_path)
+    assert list_files(tmp_path) == ["1/61", "1/62", "2/61"]
+    with open_database(tmp_path) as storage:
+        assert {key: storage.read_row(key) for key in ROWS} == ROWS
+        await write_batch(storage, WriteBatch({}, {}, deletions={FIRST}))
+        assert (storage.list_names(Table.BLOB, 1), storage.read_row(FIRST)) == ([b"b"], None)
+        assert list_files(tmp_path) == ["1/62", "2/61"]
+        await write_batch(storage, WriteBatch({}, {Table.BLOB: 2}))
+        assert not storage.list_names(Table.BLOB, 1)
+    assert list_files(tmp_path) == ["2/61"]
+
+
+@run_async
+async def test_deleted_vote_leaves_no_trace_in_the_database(tmp_path):
+    await store_rows(tmp_path)
+    with open_database(tmp_path) as storage:
+        await write_batch(storage, WriteBatch({}, {}, deletions={VOTE, VOTE._replace(number=3)}))
+        assert storage.read_row(VOTE) is None
+    with open_database(tmp_path) as storage:
+        assert not storage.list_names(Table.FRAGMENT, 2)
+    assert not list(tmp_path.glob("damaged-*"))
+    assert not any(ROWS[VOTE] in path.read_bytes() for path in tmp_path.glob("peer.sqlite*"))
+
+
+@pytest.mark.parametrize("damage", ["flipped", "emptied", "deleted", "swapped"])
+@run_async
+async def test_damaged_blob_is_found_by_its_read_and_can_be_written_again(tmp_path, damage):
+    await store_rows(tmp_path)
+    path = tmp_path / BLOB_DIRECTORY_NAME / "1/61"
+    contents = {
+        "flipped": path.read_bytes().replace(b"first", b"firsu"),
+        "swapped": (tmp_path / BLOB_DIRECTORY_NAME / "2/61").read_bytes(),
+    }
+    path.write_bytes(contents.get(damage, b""))
+    with open_database(tmp_path) as storage:
+        if damage == "deleted":
+            path.unlink()
+        assert sorted(storage.list_names(Table.BLOB, 1)) == [b"a", b"b"]
+        assert storage.read_row(FIRST) is None
+        assert storage.list_names(Table.BLOB, 1) == [b"b"]
+        await write_batch(storage, WriteBatch({FIRST: ROWS[FIRST]}, {}))
+        assert {key: storage.read_row(key) for key in ROWS} == ROWS
+    assert not list(tmp_path.glob("damaged-*"))
+
+
+@pytest.mark.parametrize(("code", "is_kept"), [(errno.EMFILE, True), (errno.EIO, False)])
+@run_async
+async def test_only_a_failing_device_makes_a_blob_count_as_lost(
+    tmp_path, monkeypatch, code, is_kept
+):
+    await store_rows(tmp_path)
+    with open_database(tmp_path) as storage:
+        fail_reads(monkeypatch, code)
+        assert storage.read_row(LATER) is None
+        assert bool(storage.list_names(Table.BLOB, 2)) == is_kept

@@ -1,0 +1,143 @@
+"""Blobs reach their keepers, and come back from any server that has fragments."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from tallynet.protocol.interface import Table
+from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
+from tallynet.protocol.records.blob import hash_blob
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    join_peers,
+    run_round,
+    start_network,
+)
+
+DATA = random.Random(0).randbytes(20_000)
+BLOB_HASH = hash_blob(DATA)
+
+
+def poll_service(simulation, peer, poll, seconds=TIMEOUT_SECONDS):
+    """Return the first result of `poll(service)` that is neither None nor False."""
+    process = simulation.nodes[peer].process
+    for _ in range(round(10 * seconds)):
+        process.peer._clock.advance_time(process.clock.read_time())
+        result = poll(process.peer._blobs)
+        process.request_flush()
+        if result is not None and result is not False:
+            return result
+        simulation.scheduler.advance_time(0.1)
+    return None
+
+
+def store_blob(simulation, peer, seconds=TIMEOUT_SECONDS, round_number=1):
+    return poll_service(simulation, peer, lambda s: s.store_blob(round_number, DATA), seconds)
+
+
+def fetch_blob(simulation, peer):
+    return poll_service(simulation, peer, lambda service: service.fetch_blob(1, BLOB_HASH))
+
+
+def search_lost_blob(simulation, peer):
+    def poll(service):
+        assert service.fetch_blob(1, BLOB_HASH) is None
+        return service.get_silent_sources(1, BLOB_HASH)
+
+    return poll_service(simulation, peer, poll)
+
+
+def list_keepers(simulation, round_number=1):
+    return [
+        peer
+        for peer, node in simulation.nodes.items()
+        if any(n.startswith(BLOB_HASH) for n in node.storage.list_names(Table.BLOB, round_number))
+    ]
+
+
+@pytest.mark.parametrize(("peer_count", "keeper_count"), [(1, 1), (5, 5), (12, 12), (50, 32)])
+def test_blob_is_fetched_from_a_quarter_of_its_keepers(peer_count, keeper_count):
+    simulation = start_network(peer_count, FIXED_RATES)
+    assert store_blob(simulation, 0)
+    assert len(list_keepers(simulation)) >= keeper_count - keeper_count // 12
+    simulation.scheduler.advance_time(2)
+    keepers = list_keepers(simulation)
+    assert len(keepers) == keeper_count
+
+    surviving_count = -(-keeper_count // 4)
+    simulation.stop_peers(keepers[surviving_count:])
+    assert fetch_blob(simulation, keepers[0]) == DATA
+
+
+def test_healthy_fetch_asks_only_the_keepers_that_it_needs():
+    simulation = start_network(50, FIXED_RATES)
+    store_blob(simulation, 0)
+    simulation.scheduler.advance_time(2)
+    reader, requests = min(set(range(50)) - set(list_keepers(simulation))), Counter()
+    simulation.hooks.on_send.append(
+        lambda _, peer, frame: requests.update(peer for m in frame if type(m) is BlobRequest)
+    )
+    assert fetch_blob(simulation, reader) == DATA
+    assert list(requests.values()) == [1] * 8
+
+
+def test_substitutes_store_the_shares_of_silent_keepers():
+    simulation = start_network(50, FIXED_RATES)
+    simulation.stop_peers(range(35, 50))
+    assert store_blob(simulation, 0)
+    assert len(list_keepers(simulation)) >= 30
+
+    simulation.stop_peers(list_keepers(simulation)[8:])
+    assert fetch_blob(simulation, list_keepers(simulation)[0]) == DATA
+
+
+def test_blob_on_a_minority_of_the_servers_is_not_stored():
+    simulation = start_network(6, FIXED_RATES)
+    simulation.stop_peers(range(3, 6))
+    assert not store_blob(simulation, 0, seconds=30)
+    simulation.start_peers([3])
+    assert store_blob(simulation, 0)
+
+
+def test_blob_is_fetched_from_earlier_keepers_after_the_network_has_grown():
+    simulation = start_network(3, FIXED_RATES)
+    store_blob(simulation, 0)
+    join_peers(simulation, 40)
+    assert fetch_blob(simulation, 42) == DATA
+
+
+def test_failed_search_names_its_silent_sources_and_continues():
+    simulation = start_network(5, FIXED_RATES)
+    assert not search_lost_blob(simulation, 0)
+    simulation.stop_peers([0])
+    store_blob(simulation, 1)
+    simulation.stop_peers(range(1, 5))
+    simulation.start_peers([0])
+    assert list(search_lost_blob(simulation, 0)) == [1, 2, 3, 4]
+    simulation.start_peers([2])
+    assert fetch_blob(simulation, 0) == DATA
+
+
+def test_transfers_start_one_second_after_a_decision():
+    simulation, times = start_network(5, FIXED_RATES), []
+    simulation.chain.on_decision.append(lambda _: times.append(simulation.scheduler.now))
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: times.extend(
+            simulation.scheduler.now for message in frame if type(message) is StoreBlob
+        )
+    )
+    run_round(simulation, range(5))
+    assert store_blob(simulation, 0)
+    assert times[1] - times[0] >= 1
+
+
+def test_blobs_expire_with_their_round():
+    simulation = start_network(3, FIXED_RATES, retained_round_count=1)
+    store_blob(simulation, 0)
+    for _ in range(2):
+        run_round(simulation, range(3))
+    simulation.scheduler.advance_time(3)
+    assert not list_keepers(simulation)
+    assert not store_blob(simulation, 1, seconds=10)
