@@ -51,7 +51,7 @@ groups:
           remedy: Check that they reach the always-on peers, and remove the devices that are gone.
 
       - alert: TallynetAbortsRepeated
-        # Joins and removals abort an attempt too, so only aborts without a final round count.
+        # An outage can cost a round one abort, so only aborts without a final round count.
         expr: >-
           max by (job) (delta(tallynet_aborted_attempts_total[30m])) >= 5
           and max by (job) (delta(tallynet_final_rounds_total[30m])) == 0

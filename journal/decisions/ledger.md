@@ -29,3 +29,19 @@ carry-over moved 1.9 votes a second, so one new phone cost about three hours (ca
   different records of one round. A format 6 abort has the cause `UNSPECIFIED`, which only forgets a backoff across the upgrade.
   A wrong guess: the backoff for returned servers seemed derivable from the cause and `Decision.reachable`. It then counted the renewals of
   other servers too, and a rolling disk replacement waited for minutes. The decision names the servers.
+
+## Checkpoints
+
+- **The proposer polls first, and closes the cells afterwards.** A poll with a silent peer lasts 4 s or more, and votes wait from the close until the
+  decision. So the checkpoint uses the last complete poll, and no new one starts for 2 s.
+- **A cell drains for 1 s at most.** Waiting for every upload never ends in a steady stream, and one slow upload would hold the closed cells of
+  all other voters. The cost: a longer upload starts again, so it is delayed by the time that it had taken.
+- **A successor must know why a cell is closed.** Otherwise it would finalize without the voters that the checkpoint turned away. Reports carry
+  a flag. A flag in the log's last entry would also survive the restart of proposer and leaders together; it is not needed, since a cell that stays
+  closed for 6 s in a round without enough votes causes a checkpoint anyway. This replaced the rule that an early close ends the wait for the target.
+- **Timers are in the decision** (`quorum_age_ms`, `straggler_age_ms`), so they survive a new proposer too. Changes take no checkpoint once
+  a round has enough votes.
+- **Roles still rotate by height**, not by round. A rotation comes once in 16 checkpoints, and most checkpoints rebalance anyway.
+- **A checkpointed batch is repaired like a final round.** The first seeds failed on that: a repairer's extra parity was refused as an invalid
+  index once an abort had released the batch.
+- **Tests obtained an abort by removing an unused index.** That is now a checkpoint, so the simulator injects a false report of a lost vote.

@@ -24,12 +24,20 @@ from tallynet.client import (
     UnavailableError,
     load_vote,
 )
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.errors import OperatorError
 from tallynet.protocol.environment.change_verifier import describe_change, list_claims
 from tallynet.protocol.genesis import Genesis, Settings
 from tallynet.protocol.interface import AbortedAttempt, RoundRecord
-from tallynet.protocol.records.decision import Abort, Decision, Final, compute_tally_digest
+from tallynet.protocol.records.decision import (
+    Abort,
+    Checkpoint,
+    Decision,
+    Final,
+    compute_tally_digest,
+)
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.ledger import Ledger, apply_decision, list_batches
 from tallynet.protocol.records.registry import Registry
 from tallynet.tally.histogram import Tally, count_votes, merge_tallies
 from tallynet.tally.labels import elect_labels
@@ -241,7 +249,7 @@ def _read_chain(
     """Yield each valid decision, its hash and the registry under which it was made."""
     previous_hash, keyring = genesis.compute_digest(), Keyring.from_genesis(genesis)
     registry = Registry(genesis.members)
-    expected_position = (0, 0)  # round and attempt
+    ledger = Ledger(round_number=0, attempt=0)
     for height in range(1, last_height + 1):
         content = client.get_decision(height)
         try:
@@ -251,34 +259,45 @@ def _read_chain(
         if (decision.height, decision.previous_hash) != (height, previous_hash):
             raise MismatchError("hash chain", f"decision {height} does not follow its predecessor")
         position = (decision.round_number, decision.attempt if decision.round_number else 0)
-        if position != expected_position:
+        if position != (expected_position := (ledger.round_number, ledger.attempt)):
             raise MismatchError(
                 "round order",
                 f"decision {height} is for (round, attempt) {position}; "
                 f"expected {expected_position}",
             )
+        _check_voters(decision, registry, ledger.voters)
         _check_decision(decision, registry, genesis, keyring)
         keyring = keyring.apply_decision(decision)
         previous_hash = decision.compute_hash()
         yield decision, previous_hash, registry
-        if isinstance(decision.outcome, Abort):
-            expected_position = (decision.round_number, decision.attempt + 1)
-        else:
-            expected_position = (decision.round_number + 1, 1)
+        ledger = apply_decision(ledger, decision)
+        if not isinstance(decision.outcome, Abort | Checkpoint):
+            ledger = Ledger(decision.round_number + 1)
         if decision.joins or decision.removals:
             registry = registry.apply_changes(decision.joins, decision.removals)
+
+
+def _check_voters(decision: Decision, registry: Registry, listed: PeerSet) -> None:
+    """A voter must be registered when it is listed. It stays listed if it is then removed."""
+    name, outcome = f"decision {decision.height}", decision.outcome
+    added = [batch.voters for batch in list_batches(outcome)]
+    if isinstance(outcome, Final):
+        if dropped := listed - outcome.participants:
+            raise MismatchError("record", f"{name} omits listed peer {min(dropped)}")
+        added.append(outcome.participants - listed)
+    for voters in added:
+        if unregistered := voters - registry.indices:
+            raise MismatchError("quorum", f"{name} counts unregistered peer {min(unregistered)}")
 
 
 def _check_decision(
     decision: Decision, registry: Registry, genesis: Genesis, keyring: Keyring
 ) -> None:
     name = f"decision {decision.height}"
-    if isinstance(decision.outcome, Final):
-        participants = decision.outcome.participants
-        if unregistered := participants - registry.indices:
-            raise MismatchError("quorum", f"{name} counts unregistered peer {min(unregistered)}")
-        if shortfall := registry.find_shortfall(participants, genesis.settings):
-            raise MismatchError("quorum", f"in {name}, {shortfall}")
+    if isinstance(outcome := decision.outcome, Final) and (
+        shortfall := registry.find_shortfall(outcome.participants, genesis.settings)
+    ):
+        raise MismatchError("quorum", f"in {name}, {shortfall}")
     for keys, change in list_claims(keyring, [decision]):
         if not keys.is_authorized(change):
             message = f"in {name}, {describe_change(change)} has no valid signature"

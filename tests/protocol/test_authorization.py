@@ -23,10 +23,12 @@ from tallynet.protocol.records.permission import TallyPermission
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
+    abort_attempt,
     admit_votes,
     deliver_message,
     join_peers,
     read_tally,
+    request_checkpoint,
     run_round,
     start_network,
 )
@@ -168,15 +170,17 @@ def test_only_a_tunnel_frame_between_two_servers_is_forwarded():
     assert forwarded == set(itertools.permutations(SERVERS))
 
 
-@pytest.mark.parametrize("state", ["open", "aborted", "final"])
+@pytest.mark.parametrize("state", ["open", "aborted", "checkpointed", "final"])
 def test_only_holders_of_its_cell_get_the_fragments_of_a_vote(state):
     simulation = start_two_cells()
     (receiver, senders), epoch = find_roles(simulation), simulation.chain.epoch
     voter = epoch.layout.cells[0].other_voters[1]
     admit_votes(simulation, [voter])
     if state == "aborted":
-        simulation.request_removal(simulation.nodes[receiver].process, [99])
-        simulation.wait_until(lambda: simulation.chain.epoch.attempt == 2, 300, "the abort")
+        abort_attempt(simulation, receiver)
+        simulation.wait_for_catch_up(range(PEER_COUNT), 90)
+    elif state == "checkpointed":
+        request_checkpoint(simulation, receiver)
         simulation.wait_for_catch_up(range(PEER_COUNT), 90)
     elif state == "final":
         run_round(simulation, range(PEER_COUNT))

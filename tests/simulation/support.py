@@ -2,10 +2,15 @@
 
 from collections import Counter
 
+import numpy as np
+
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Settings
-from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.interface import VoteState
+from tallynet.protocol.records.decision import Abort, Checkpoint
+from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
@@ -59,6 +64,26 @@ def run_round(simulation, voters):
     return final_round
 
 
+def poll_vote(simulation, voter, values):
+    process = simulation.nodes[voter].process
+    vote = Vote(np.array(values, np.int32), hash_integers(values))
+    result = process.peer.requests.submit_vote(1, vote, process.clock.read_time())
+    simulation.promises.check_vote_result(process, 1, vote, result)
+    process.request_flush()
+    return result.state
+
+
+def wait_for_answer(simulation, voter, values):
+    def has_answer():
+        return poll_vote(simulation, voter, values) not in (
+            VoteState.PENDING,
+            VoteState.CATCHING_UP,
+        )
+
+    simulation.wait_until(has_answer, TIMEOUT_SECONDS, "the answer")
+    return poll_vote(simulation, voter, values)
+
+
 def read_tally(simulation, peer, round_number):
     """Wait for the whole tally. The simulator compares it with the reference."""
     simulation.clients[peer].read_tally(round_number, range(PROBE_COUNT))
@@ -84,6 +109,30 @@ def list_running_peers(simulation):
 def list_abort_reasons(simulation):
     outcomes = [decision.outcome for decision in simulation.chain.decisions]
     return [outcome.reason for outcome in outcomes if isinstance(outcome, Abort)]
+
+
+def list_checkpoints(simulation):
+    outcomes = [decision.outcome for decision in simulation.chain.decisions]
+    return [outcome for outcome in outcomes if isinstance(outcome, Checkpoint)]
+
+
+def request_checkpoint(simulation, operator=0):
+    """Wait for the decision that removes an index which no device has."""
+    height = simulation.chain.epoch.height
+    simulation.request_removal(
+        simulation.nodes[operator].process, [len(simulation.nodes) + height + 99]
+    )
+    simulation.wait_until(
+        lambda: simulation.chain.epoch.height > height, TIMEOUT_SECONDS, "the checkpoint"
+    )
+
+
+def abort_attempt(simulation, operator=0):
+    attempt = simulation.chain.epoch.attempt
+    simulation.request_abort(operator)
+    simulation.wait_until(
+        lambda: simulation.chain.epoch.attempt > attempt, TIMEOUT_SECONDS, "the abort"
+    )
 
 
 def get_status(simulation, peer):

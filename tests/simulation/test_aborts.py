@@ -17,11 +17,13 @@ from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     allow_undersized_cells,
     get_status,
     join_peers,
     list_abort_reasons,
+    list_checkpoints,
     list_running_peers,
     run_round,
     start_network,
@@ -49,8 +51,7 @@ def test_vote_is_carried_if_its_voter_loses_its_disk_while_it_submits_again():
     backup = simulation.nodes[voter].storage.copy_contents()
     admit_votes(simulation, [voter])
     simulation.network.lost_types = {StoreFragments}
-    simulation.request_removal(simulation.nodes[0].process, [99])
-    simulation.wait_until(lambda: list_abort_reasons(simulation), 300, "the abort")
+    abort_attempt(simulation)
     simulation.scheduler.advance_time(1)  # the new leader has only the voter's announcement
     simulation.nodes[voter].replace_storage(backup)
     simulation.network.lost_types = {StoreFragments, CarryRequest}  # while the voter is suspected
@@ -88,12 +89,10 @@ def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
     admit_votes(simulation, [0])
 
     join_peers(simulation, 1)
+    abort_attempt(simulation)
     final_round = run_round(simulation, range(8))
 
-    assert list_abort_reasons(simulation) == [
-        "servers have returned from an outage or lost disks: peer 0",
-        "peers are joining or being removed",
-    ]
+    assert list_checkpoints(simulation) and len(list_abort_reasons(simulation)) == 1
     assert final_round.counted[0] == get_vote_id(hash_integers(first_vector))
 
 
@@ -122,6 +121,7 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
             simulation.scheduler.now for item in frame if isinstance(item, InputLost)
         )
     )
+    simulation.network.lost_types = {InputLost}  # an abort would end the reports
     reconstruction = process.peer._height_states.get_state(
         simulation.chain.epoch.height
     ).reconstruction
@@ -193,7 +193,7 @@ def test_new_cell_leader_carries_no_vote_that_is_already_admitted():
     timing = Timing(membership_delay_seconds=1, measurement_interval_seconds=0)
     simulation = start_network(24, timing)
     admit_votes(simulation, range(12))
-    join_peers(simulation, 1)
+    abort_attempt(simulation)
     simulation.scheduler.advance_time(20)
     epoch = simulation.chain.epoch
     leader, _, *others = epoch.layout.cells[0].iterate_leaders(epoch.height)
@@ -211,6 +211,7 @@ def test_votes_are_carried_over_although_all_of_their_voters_are_offline():
     admit_votes(simulation, [voter])
     simulation.stop_peers([voter])
     join_peers(simulation, 1)
+    abort_attempt(simulation, 10)
     simulation.scheduler.advance_time(30)
 
     assert len(list_abort_reasons(simulation)) == 1

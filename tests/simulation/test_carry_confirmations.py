@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.protocol.messages.dispersal import AdmitRequest
+from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -21,18 +22,20 @@ from tests.simulation.test_removals import submit_removals, wait_for_removal
 
 
 def start_carry_over(seed=0):
-    """Return a network that has just aborted the attempt in which server 0 alone has a vote."""
+    """Return a network that has just ended the height in which server 0 alone has a vote."""
     simulation = start_servers_and_phones(len(SERVERS), len(PHONES), seed)
     simulation.stop_peers(ABSENT_SERVERS)
     admit_votes(simulation, [VOTER])
     simulation.stop_peers([VOTER])
     height = get_status(simulation, 0).height
+    simulation.network.lost_types.add(FragmentsReply)
     simulation.start_peers(ABSENT_SERVERS)
     simulation.wait_until(
         lambda: all(get_status(simulation, server).height > height for server in SERVERS),
         TIMEOUT_SECONDS,
-        "the abort",
+        "the checkpoint",
     )
+    simulation.network.lost_types.clear()
     return simulation
 
 
@@ -92,7 +95,7 @@ def test_old_holder_that_stops_after_the_carry_over_leaves_no_round_missing():
 
 
 def abort_by_joins(server_count, join_count, holders_per_cell, voter_offset=0):
-    """Return the simulation just after the abort, a stopped voter, and the holders of its vote."""
+    """Return the simulation after the joins, a stopped voter, and the holders of its vote."""
     member_count = server_count + 4
     members = [build_member(i, is_intermittent=i >= server_count) for i in range(member_count)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)

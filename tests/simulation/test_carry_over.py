@@ -16,6 +16,7 @@ from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     count_sent_messages,
     deliver_message,
@@ -46,14 +47,6 @@ def cut_links(simulation, sources, destinations):
     cut = Cut(PeerSet.from_indices(sources), PeerSet.from_indices(destinations))
     simulation.network.cuts.append(cut)
     return cut
-
-
-def abort_attempt(simulation, operator):
-    count = len(list_abort_reasons(simulation))
-    simulation.request_removal(simulation.nodes[operator].process, [99 + count])
-    simulation.wait_until(
-        lambda: len(list_abort_reasons(simulation)) > count, TIMEOUT_SECONDS, "the abort"
-    )
 
 
 def get_id(values):

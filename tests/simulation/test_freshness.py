@@ -13,6 +13,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     get_status,
     list_abort_reasons,
+    list_checkpoints,
     run_round,
     start_network,
     start_peers,
@@ -103,4 +104,4 @@ def test_attempt_is_renewed_once_a_fifth_of_the_peers_are_wiped(seed):
         simulation.scheduler.advance_time(simulation.random.random())
     simulation.scheduler.advance_time(60)
 
-    assert list_abort_reasons(simulation) == ["peers that have lost their disks: 6"]
+    assert (len(list_checkpoints(simulation)), list_abort_reasons(simulation)) == (1, [])

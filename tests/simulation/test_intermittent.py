@@ -11,6 +11,7 @@ from tests.simulation.support import (
     admit_votes,
     join_peers,
     list_abort_reasons,
+    list_checkpoints,
     read_tally,
     start_network,
     start_peers,
@@ -52,11 +53,11 @@ def test_round_is_final_at_the_quorum_of_all_peers_with_one_phone_awake_at_a_tim
     read_tally(simulation, PHONES[-1], 1)
 
 
-def test_votes_of_sleeping_phones_are_carried_over_a_join():
+def test_votes_of_sleeping_phones_outlast_a_join():
     simulation = start_sleeping_fleet()
     visit_in_turn(simulation, PHONES[:13])
     join_peers(simulation, 1)
-    assert list_abort_reasons(simulation)
+    assert list_checkpoints(simulation) and not list_abort_reasons(simulation)
     admit_votes(simulation, ALWAYS_ON)
 
     assert set(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == {*ALWAYS_ON, *PHONES[:13]}

@@ -57,7 +57,7 @@ def test_carry_over_rereads_no_fragments_of_an_earlier_abort(monkeypatch):
     """hang-201"""
     simulation, servers, phones = start_aborted_round()
     earlier_heights = simulation.chain.epoch.aborted_heights
-    calls = record_calls(monkeypatch, Disk, "read_rows")
+    calls = record_calls(monkeypatch, Disk, "list_names")
 
     abort_attempts(simulation, 1)
 

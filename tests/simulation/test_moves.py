@@ -9,6 +9,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     list_abort_reasons,
+    list_checkpoints,
     run_round,
     start_peers,
 )
@@ -59,12 +60,12 @@ def test_new_server_restarts_while_60_percent_run(peer_count, stopped_count):
     run_round(simulation, range(stopped_count, peer_count + 1))
 
 
-def test_server_that_keeps_losing_its_disk_causes_ever_fewer_aborts():
+def test_server_that_keeps_losing_its_disk_causes_ever_fewer_checkpoints():
     simulation = start_with_boot_records(10)
     admit_votes(simulation, [1])
     for _ in range(60):
         simulation.wipe_peer(0)
         simulation.start_peers([0])
         simulation.scheduler.advance_time(15)
-    assert 1 <= len(list_abort_reasons(simulation)) <= 6
+    assert 1 <= len(list_checkpoints(simulation)) <= 6 and not list_abort_reasons(simulation)
     assert 1 in run_round(simulation, range(2, 10)).counted

@@ -9,6 +9,7 @@ from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     get_status,
     join_peers,
@@ -236,6 +237,7 @@ def test_final_round_ends_a_removal_that_a_replaced_disk_has_blocked():
     simulation = start_servers_and_phones(len(SERVERS), len(PHONES))
     admit_votes(simulation, [VOTER])
     simulation.stop_peers([VOTER])
+    abort_attempt(simulation)
     lose_disks(simulation, [0])
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([2])

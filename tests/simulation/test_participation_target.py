@@ -12,6 +12,7 @@ from tests.simulation.support import (
     deliver_message,
     get_status,
     list_abort_reasons,
+    list_checkpoints,
     run_round,
     start_network,
     start_peers,
@@ -129,17 +130,17 @@ def test_join_does_not_wait_for_the_target_or_restart_its_timeout(reach_quorum):
     proposer = get_status(simulation, 0).proposer
     simulation.add_node(build_member(20))
     simulation.start_peers([20])
-    simulation.wait_until(lambda: bool(list_abort_reasons(simulation)), 90, "an abort")
-    assert list_abort_reasons(simulation) == ["peers are joining or being removed"]
+    simulation.wait_until(lambda: list_checkpoints(simulation), 90, "a checkpoint")
+    assert not list_abort_reasons(simulation)
     simulation.stop_peers([proposer])  # only its disk and the decision have the quorum time
     simulation.wait_for_catch_up([20], 90)
     admit_votes(simulation, [20])
     assert len(check_round_ends_at_timeout(simulation, quorum_time).counted) == QUORUM + 2
 
 
-def test_cell_that_an_earlier_proposer_has_closed_ends_the_wait(reach_quorum):
+def test_cell_that_an_earlier_proposer_has_closed_opens_again(reach_quorum):
     simulation = reach_quorum(holders_per_cell=3, target_participation_percent=100)
-    epoch = simulation.chain.epoch
+    epoch, quorum_time = simulation.chain.epoch, simulation.scheduler.now
     cell = epoch.layout.cells[0]
     assert len(epoch.layout.cells) > 1
     progress = Progress(QUORUM, QUORUM, len(ALWAYS_ON), "")
@@ -147,7 +148,9 @@ def test_cell_that_an_earlier_proposer_has_closed_ends_the_wait(reach_quorum):
     request = CloseRequest(epoch.height, 0, cells, ClosingStage.FORCED, progress)
     proposer = get_status(simulation, 0).proposer
     deliver_message(simulation, proposer, cell.get_first_leader(epoch.height), request)
-    assert len(simulation.wait_for_round(1, CLOSING_SECONDS).counted) == QUORUM
+    simulation.wait_until(lambda: list_checkpoints(simulation), CLOSING_SECONDS, "a checkpoint")
+    visit_peers(simulation, [QUORUM])
+    assert len(check_round_ends_at_timeout(simulation, quorum_time).counted) == QUORUM + 1
 
 
 def test_complete_cell_closes_without_ending_the_wait():

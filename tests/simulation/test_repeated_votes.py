@@ -1,6 +1,5 @@
 """A repeated vote gets an answer that agrees with the tally, whatever its peer has forgotten."""
 
-import numpy as np
 import pytest
 
 from tallynet.protocol.chain.saved_vote import SavedVote
@@ -8,19 +7,21 @@ from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.dispersal import Admission
 from tallynet.protocol.messages.tallying import ClosedSetReply
 from tallynet.protocol.records.serialization import decode_value
-from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     get_status,
     join_peers,
     list_running_peers,
+    poll_vote,
     run_round,
     start_network,
     start_peers,
+    wait_for_answer,
 )
 
 PEERS = range(8)
@@ -33,26 +34,6 @@ def start_with_voter(**settings):
     voter = simulation.chain.epoch.layout.cells[0].holders[-1]
     simulation.clients[voter].set_vector(1, FIRST)
     return simulation, voter
-
-
-def poll_vote(simulation, voter, values):
-    process = simulation.nodes[voter].process
-    vote = Vote(np.array(values, np.int32), hash_integers(values))
-    result = process.peer.requests.submit_vote(1, vote, process.clock.read_time())
-    simulation.promises.check_vote_result(process, 1, vote, result)
-    process.request_flush()
-    return result.state
-
-
-def wait_for_answer(simulation, voter, values):
-    def has_answer():
-        return poll_vote(simulation, voter, values) not in (
-            VoteState.PENDING,
-            VoteState.CATCHING_UP,
-        )
-
-    simulation.wait_until(has_answer, TIMEOUT_SECONDS, "the answer")
-    return poll_vote(simulation, voter, values)
 
 
 @pytest.mark.parametrize("fault", ["lost_admission", "wipe"])
@@ -139,7 +120,7 @@ def test_restarted_voter_refuses_another_vector_after_an_abort():
     simulation.stop_peers([voter])
     start_peers(simulation, [voter])
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
-    join_peers(simulation, 1)  # it aborts the attempt
+    abort_attempt(simulation)
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
 
     assert poll_vote(simulation, voter, THIRD) is VoteState.ALREADY_VOTED
@@ -148,7 +129,7 @@ def test_restarted_voter_refuses_another_vector_after_an_abort():
 def test_voter_that_restarts_after_an_abort_refuses_another_vector():
     simulation, voter = start_with_voter()
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
-    join_peers(simulation, 1)  # it aborts the attempt
+    abort_attempt(simulation)
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
     simulation.stop_peers([voter])
     start_peers(simulation, [voter])

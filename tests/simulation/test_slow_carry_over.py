@@ -13,6 +13,8 @@ from tests.simulation.support import (
     admit_votes,
     get_status,
     list_abort_reasons,
+    list_checkpoints,
+    request_checkpoint,
     run_round,
     start_peers,
     submit_votes,
@@ -127,6 +129,6 @@ def test_leader_that_cannot_commit_delays_no_membership_change(rank):
     cut_links(simulation, [others.pop(rank)], others)
     simulation.scheduler.advance_time(40)
 
-    abort_attempt(simulation, proposer)
+    request_checkpoint(simulation, proposer)
 
-    assert list_abort_reasons(simulation) == 2 * ["peers are joining or being removed"]
+    assert (len(list_abort_reasons(simulation)), len(list_checkpoints(simulation))) == (1, 1)

@@ -213,7 +213,7 @@ def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
     assert len(list_abort_reasons(simulation)) == 1
 
 
-def test_reads_of_an_unavailable_tally_cause_one_abort():
+def test_reads_of_an_unavailable_tally_cause_one_checkpoint():
     simulation, servers, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
     holders = list_first_holders(simulation)
     voters = simulation.chain.get_epoch(2).layout.get_cell(holders[0]).voters
@@ -221,7 +221,7 @@ def test_reads_of_an_unavailable_tally_cause_one_abort():
     simulation.stop_peers([*holders, min({*voters} & {*phones})])
 
     assert poll_tally(simulation, min({*servers} - {*holders}), 200) == (None, False)
-    assert len(list_abort_reasons(simulation)) == 1
+    assert len(simulation.chain.decisions) == 3
 
 
 def test_report_of_running_holders_causes_no_abort():

@@ -13,21 +13,25 @@ JOIN_SECONDS = 10.0  # a decision must register a device that has run for this l
 
 def check_membership(history: History) -> Violations:
     joining_peers, leaving_peers = map(history.workload.list_peers, ("join", "remove"))
-    previous_peers = history.first_peers
+    previous_peers, previous_height = history.first_peers, 1
     for round_number, record in history.records.items():
         peers, participants = history.get_registered_peers(round_number), record["participants"]
         cohorts = record["cohorts"].values()
         counts = [
             sum(c[name] for c in cohorts) for name in ("registered_count", "participant_count")
         ]
-        if [record["registered_count"], *counts] != [len(peers), len(peers), len(participants)]:
+        registered_count = len(peers.intersection(participants))
+        if [record["registered_count"], *counts] != [len(peers), len(peers), registered_count]:
             yield "record_counts_differ", f"round {round_number}: {len(peers)} peers are registered"
-        if unregistered_peers := set(participants) - peers:
+        # A voter that a checkpoint has listed and removed stays a participant of that round.
+        has_checkpoint = record["height"] - previous_height > record["attempt"]
+        eligible_peers = peers | previous_peers if has_checkpoint else peers
+        if unregistered_peers := set(participants) - eligible_peers:
             yield "unregistered_peer_counted", f"round {round_number}: {unregistered_peers}"
         added_peers, removed_peers = peers - previous_peers, previous_peers - peers
         if added_peers.difference(joining_peers) or removed_peers.difference(leaving_peers):
             yield "membership_reverted", f"round {round_number}: {peers ^ previous_peers}"
-        previous_peers = peers
+        previous_peers, previous_height = peers, record["height"]
 
 
 def check_changes(history: History) -> Violations:

@@ -1,4 +1,4 @@
-"""The roles of a registered peer in one attempt. All of them end with the attempt's decision."""
+"""The roles of a registered peer at one height. All of them end with the height's decision."""
 
 from collections.abc import Callable
 from random import Random
@@ -82,6 +82,7 @@ from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.tally_timeout import compute_tally_timeout
+from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.roles.voter.outbound_connections import OutboundConnections
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
@@ -117,6 +118,7 @@ class Attempt:
         heartbeats: Heartbeats,
         repair: Repair,
         forwarder: FreshnessForwarder,
+        listed_vote: ListedVote,
         delivery_seconds: float,
     ) -> None:
         """Other peers may need `delivery_seconds` more for the labels of the last decision."""
@@ -184,6 +186,7 @@ class Attempt:
             height_state.codec,
             self._uploader,
             freshness,
+            listed_vote,
             get_measured_uplink,
         )
         self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
@@ -333,8 +336,8 @@ class Attempt:
 
     @property
     def reported_voters(self) -> PeerSet:
-        """Those that the cells have reported to this peer as a proposer."""
-        return self._proposer.supervisor.admitted
+        """The registered voters that are listed, or reported to this peer as a proposer."""
+        return self._proposer.supervisor.admitted & self.epoch.registry.indices
 
     def explain_quorum(self) -> str:
         return self._proposer.supervisor.explain_quorum(self._heartbeats.find_unreachable_peers)
@@ -345,8 +348,8 @@ class Attempt:
     @property
     def is_voting(self) -> bool:
         """Whether this peer knows of a vote in the round."""
-        has_fragments = bool(self.store.fragments)
-        return has_fragments or self.round_status is not None or self._is_voting_reported
+        has_votes = bool(self.store.fragments or self.epoch.ledger.voters)
+        return has_votes or self.round_status is not None or self._is_voting_reported
 
     def handle_heartbeat_reply(self, is_voting: bool) -> None:
         self._is_voting_reported |= is_voting
@@ -354,14 +357,15 @@ class Attempt:
             self._connections.request_check()
 
     def announce_decision(self, decision_hash: bytes) -> None:
-        """Both relay parents may be lost, so delegates tell their voters, and leaders holders."""
+        """Both relay parents may be lost, so delegates and leaders tell those that wait."""
         if self._is_decided:
             return
         self._is_decided = True
         self._clock.schedule_check(self._clock.now)
         decided = Decided(self.epoch.height + 1, decision_hash, self.relay.tail_count)
-        holders = self.cell.holders if self.cell_leader.is_leading else ()
-        peers = [*self.relay.list_downstream_peers(), *self._disperser.voters, *holders]
+        peers = [*self.relay.list_downstream_peers(), *self._disperser.voters]
+        if self.cell_leader.is_leading:
+            peers += [*self.cell.holders, *self.cell_leader.list_waiting_voters()]
         for peer in dict.fromkeys(peers):
             if peer != self._index:
                 self._outbox.send_message(peer, decided)
@@ -369,7 +373,7 @@ class Attempt:
     def check_timeouts(self) -> None:
         if self.is_ready:
             self.voter.check_timeouts()
-            if self.voter.state == "none":
+            if self.voter.state == "none" or self.voter.is_listed:
                 self._reminder.request_leader()
         if not self.is_ready or self._needs_renewal():
             self._send_freshness_request()

@@ -43,10 +43,9 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.progress import Progress
 from tallynet.protocol.replication.finality import Finality
-from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
 from tallynet.protocol.roles.maintenance.repair import Repair
-from tallynet.protocol.roles.voter.final_vote import check_final_vote
+from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -73,7 +72,7 @@ class ClientRequests:
     _repair: Repair
     _heartbeats: Heartbeats
     _finality: Finality
-    _freshness: Freshness
+    _listed_vote: ListedVote
     _get_attempt: Callable[[], Attempt | None]
     _is_ready: Callable[[], bool]
     _is_write_stalled: Callable[[], bool]
@@ -90,6 +89,10 @@ class ClientRequests:
         if (height := self._history.height - 1) < BOOTSTRAP_HEIGHT:
             return None
         return self._history.get_decision(height).proposed_unix_ms / 1000 or None
+
+    @property
+    def abort_count(self) -> int:
+        return self._history.abort_count
 
     def list_lost_rounds(self) -> tuple[list[int], list[int]]:
         """Return the rounds whose labels, and the retained ones whose tallies, no server has."""
@@ -139,11 +142,7 @@ class ClientRequests:
         if round_number == self._history.epoch.round_number and self._finality.state.is_final:
             return attempt.voter.submit_vote(vote)
         if 1 <= round_number <= self._history.last_final_round:
-            decision, final = self._history.get_final(round_number)
-            index, states = self._identity.index, self._height_states
-            return check_final_vote(
-                index, vote, decision, final, self._disk, self._outbox, states, self._freshness
-            )
+            return self._listed_vote.check_final_vote(round_number, vote.digest)
         return VoteResult(VoteState.ROUND_NOT_OPEN)
 
     def get_record(self, round_number: int) -> RoundRecord | None:

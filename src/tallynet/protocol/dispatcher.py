@@ -11,6 +11,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -79,7 +80,7 @@ class Dispatcher:
                 return self._handle_tally_message
         elif message.height < height:
             # Other senders notice that they are behind by pinging.
-            if type(message) is FreshnessRequest:
+            if type(message) in (FreshnessRequest, AdmitRequest):
                 self._outbox.send_message(sender, Pong(height))
         elif (handlers := self._get_attempt_handlers()) is not None:
             return handlers.get(type(message))

@@ -67,6 +67,7 @@ from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.ledger import build_own_batch
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
@@ -77,6 +78,7 @@ from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan, describe_history_source
+from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
@@ -231,6 +233,9 @@ class Peer:
             self._height_states.handle_message,
             self._get_attempt_handlers,
         )
+        self._listed_vote = ListedVote(
+            environment, disk, history, self._height_states, self._freshness
+        )
         self.requests = ClientRequests(
             self._identity,
             self._clock,
@@ -246,7 +251,7 @@ class Peer:
             self._repair,
             self._heartbeats,
             self._finality,
-            self._freshness,
+            self._listed_vote,
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
@@ -552,7 +557,8 @@ class Peer:
         history.append_decisions(decisions)
         discard_abandoned_rows(self._disk, history, decisions, self._identity)
         for round_number in range(first_retained_round, history.first_retained_round):
-            archive_closed_sets(self._disk, history.get_last_height(round_number))
+            for height in history.list_batch_heights(round_number):
+                archive_closed_sets(self._disk, height)
         erase_removed_voters(self._disk, history)
         self._freshness.handle_decisions(decisions)
         self._finality.handle_new_height(was_ready)
@@ -569,11 +575,9 @@ class Peer:
         self._heartbeats.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
-        outcome = decisions[0].outcome
-        if ended is not None and isinstance(outcome, Final) and ended.holder.lacks_closed_set:
-            ended.holder.recover_closed_set(
-                outcome, self._height_states.get_store(ended.epoch.height)
-            )
+        batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
+        if ended is not None and batch is not None and ended.holder.lacks_closed_set:
+            ended.holder.recover_closed_set(batch, self._height_states.get_store(batch.height))
         self._catch_up.reset_progress()
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
@@ -624,5 +628,6 @@ class Peer:
             self._heartbeats,
             self._repair,
             self._forwarder,
+            self._listed_vote,
             delivery_seconds,
         )

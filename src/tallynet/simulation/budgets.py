@@ -7,7 +7,7 @@ journal/decisions/one-simulator.md.
 import contextlib
 from collections.abc import Iterator
 
-from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.records.decision import Abort, Checkpoint
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
 
@@ -23,7 +23,7 @@ _EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
 
 
 def _count_aborts(simulation: Simulation) -> int:
-    return sum(isinstance(decision.outcome, Abort) for decision in simulation.chain.decisions)
+    return sum(isinstance(item.outcome, Abort | Checkpoint) for item in simulation.chain.decisions)
 
 
 @contextlib.contextmanager
@@ -39,7 +39,12 @@ def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[
     vote_bytes = settings.probe_count * settings.class_count.bit_length() / 8
     byte_limit = BYTES_PER_SECOND * peer_seconds + VOTES_PER_ROUND * vote_count * vote_bytes
     usage = [
-        ("the network", "aborts", _count_aborts(simulation) - start_abort_count, max_abort_count)
+        (
+            "the network",
+            "aborts and checkpoints",
+            _count_aborts(simulation) - start_abort_count,
+            max_abort_count,
+        )
     ]
     for peer, transport in network.transports.items():
         name, message_limit = f"peer {peer}", MESSAGES_PER_SECOND * peer_seconds

@@ -9,7 +9,7 @@ from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.decision import Abort, Bootstrap, Decision, Final
+from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -48,12 +48,16 @@ class Chain:
     def list_fragment_peers(self, epoch: Epoch, cell: Cell) -> list[int]:
         """Return the server to which the chain assigns each fragment of `cell`, one of `epoch`."""
         custody = Custody(self._history, epoch)
-        if custody.is_final:
+        if custody.is_listed:
             return list(custody.get_stored_fragments(cell).values())
         return list(cell.holders)
 
     def get_epoch(self, height: int) -> Epoch:
         return self._epochs[height - 1]
+
+    def list_attempt_heights(self, round_number: int, attempt: int) -> list[int]:
+        position = (round_number, attempt)
+        return [e.height for e in self._epochs if (e.round_number, e.attempt) == position]
 
     def get_acceptors(self, height: int) -> PeerSet:
         """Return every registered peer that is not intermittent, whatever the protocol thinks."""
@@ -116,6 +120,8 @@ class Chain:
             position = (previous.round_number + 1, 1)
             if isinstance(previous.outcome, Abort):
                 position = (previous.round_number, previous.attempt + 1)
+            elif isinstance(previous.outcome, Checkpoint):
+                position = (previous.round_number, previous.attempt)
         if (
             (decision.height, decision.previous_hash)
             != (self.epoch.height, self.epoch.previous_hash)

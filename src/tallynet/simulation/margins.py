@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.dispersal import Fragment
-from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
@@ -49,14 +49,17 @@ def check_margins(simulation: Simulation) -> None:
 
 
 def check_round_margin(simulation: Simulation, round_number: int) -> None:
-    final_round = simulation.promises.rounds[round_number]
-    height = final_round.decision.height
+    for height, votes in simulation.promises.rounds[round_number].batches.items():
+        _check_batch_margin(simulation, height, votes)
+
+
+def _check_batch_margin(simulation: Simulation, height: int, votes: Admissions) -> None:
     layout = simulation.chain.get_epoch(height).layout
     slice_count, loss_count = layout.slice_count, _count_losses(simulation, len(layout.cells))
     indices = read_fragment_indices(simulation, height, simulation.registered)
-    for vote in final_round.counted.items():
+    for vote in votes.items():
         if (lost := _find_fatal_loss(indices[vote], loss_count, slice_count)) is not None:
-            detail = f"round {round_number} loses the vote of peer {vote[0]} with the peers {lost}"
+            detail = f"height {height} loses the vote of peer {vote[0]} with the peers {lost}"
             raise ViolationError("margin", detail)
 
 
@@ -64,15 +67,16 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
     """Return whether a retained or the open round lacks its margin without a stopped server."""
     chain = simulation.chain
     if round_number in list_retained_rounds(simulation):
-        epoch = chain.get_epoch(simulation.promises.rounds[round_number].decision.height)
+        attempt = chain.finals[round_number].attempt
     elif round_number == chain.epoch.round_number:
-        epoch = chain.epoch
+        attempt = chain.epoch.attempt
     else:
         return False
+    epochs = map(chain.get_epoch, chain.list_attempt_heights(round_number, attempt))
     running = {process.index for process in simulation.list_processes()}
     server_count = len(running.intersection(chain.epoch.layout.repairers))
     loss_count = min(_count_fleet_losses(simulation), max(1, server_count * 3 // 4))
-    for cell in epoch.layout.cells:
+    for epoch, cell in ((item, cell) for item in epochs for cell in item.layout.cells):
         peers = chain.list_fragment_peers(epoch, cell)
         loads = sorted(Counter(peer for peer in peers if peer in running).values(), reverse=True)
         # A vote can be admitted without a twelfth of its fragments.

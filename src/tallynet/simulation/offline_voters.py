@@ -1,7 +1,8 @@
-"""A round whose first voters stay offline after their acknowledgement, across an abort.
+"""A round whose first voters stay offline after their acknowledgement, across a decision.
 
-Some holders have partial links during the abort, only as many peers vote as the quorum needs, and
-always-on peers restart after the last vote. The round must end with every acknowledged vector.
+Some holders have partial links during a checkpoint or an abort, only as many peers vote as the
+quorum needs, and always-on peers restart after the last vote. The round must end with every
+acknowledged vector.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -13,7 +14,7 @@ from tallynet.simulation.violation import ViolationError
 
 _PARTIAL_LINK_SECONDS = 45.0  # after the last votes are submitted, unless the round ends earlier
 _MAX_PARTIAL_PEER_COUNT = 3
-_UNUSED_INDEX_OFFSET = 100  # the removal of an index that no device has changes only the attempt
+_UNUSED_INDEX_OFFSET = 100  # the removal of an index that no device has changes only the height
 
 
 class OfflineVoters:
@@ -39,7 +40,8 @@ class OfflineVoters:
         simulation.wait_for_answers(self._timeout)
         simulation.stop_peers(filter(self._claim_peer, early_voters))
         cuts = self._cut_links()
-        self._abort_attempt()
+        for is_abort in self._random.choice([[False], [True], [False, True]]):
+            self._end_height(is_abort)
         self._complete_quorum()
         end_time = simulation.scheduler.now + (_PARTIAL_LINK_SECONDS if cuts else 0)
         while simulation.scheduler.now < end_time and not self._is_final:
@@ -94,13 +96,16 @@ class OfflineVoters:
         self._simulation.network.cuts += cuts
         return cuts
 
-    def _abort_attempt(self) -> None:
-        """Partial links may prevent the abort, which this phase does not check."""
+    def _end_height(self, is_abort: bool) -> None:
+        """Partial links may prevent the decision, which this phase does not check."""
         simulation, height = self._simulation, self._height
         operator = self._random.choice(list(self._chain.get_acceptors(height) - self._impaired))
         process = simulation.nodes[operator].process
         assert process is not None
-        simulation.request_removal(process, [len(simulation.nodes) + _UNUSED_INDEX_OFFSET])
+        if is_abort:
+            simulation.request_abort(operator)
+        else:
+            simulation.request_removal(process, [len(simulation.nodes) + _UNUSED_INDEX_OFFSET])
         end_time = simulation.scheduler.now + self._timeout
         while self._height == height and simulation.scheduler.now < end_time:
             simulation.scheduler.advance_time(1.0)

@@ -36,6 +36,7 @@ class _Submission:
 class FinalRound:
     decision: Decision
     counted: Admissions
+    batches: dict[int, Admissions]  # `counted`, by height
     rows: list[reference.Row]
     labels: Labels
     record: RoundRecord | None = None  # the first that was served
@@ -111,14 +112,12 @@ class PromiseChecker:
     def _check_acknowledgement(
         self, process: Process, round_number: int, vote_id: VoteId, attempt: int
     ) -> None:
-        peer, previous = process.index, self._chain.finals.get(round_number - 1)
-        height = (previous.height if previous else 1) + attempt
+        peer, heights = process.index, self._chain.list_attempt_heights(round_number, attempt)
         subject = f"the vote of peer {peer} in round {round_number}, attempt {attempt}"
-        if not 1 < height <= self._chain.epoch.height or (
-            self._chain.get_epoch(height).round_number != round_number
-        ):
+        if not heights:
             raise ViolationError("acknowledgement", f"{subject}: there is no such attempt")
-        self._invariants.check_admission(height, peer, vote_id)
+        admitting = (h for h in heights if self._invariants.get_admitted_id(h, peer) is not None)
+        self._invariants.check_admission(next(admitting, heights[-1]), peer, vote_id)
         is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
         if round_number > process.peer.last_decided_round and not is_saved:
             raise ViolationError("durability", f"{subject} is acknowledged before its fsync")
@@ -159,8 +158,11 @@ class PromiseChecker:
         is_taken = submission is not None and submission.start_count == process.start_count
         is_taken &= not (submission and submission.is_refused)  # a refusal may be repeated
         height = self._chain.observe_process(process)
-        is_displaced = process.peer.requests.get_status().vote == "admitted" and (
-            self._invariants.get_admitted_id(height, peer) != vote_id
+        heights = self._chain.list_attempt_heights(
+            round_number, self._chain.get_epoch(height).attempt
+        )
+        is_displaced = process.peer.requests.get_status().vote == "admitted" and all(
+            self._invariants.get_admitted_id(item, peer) != vote_id for item in heights
         )
         # That vector keeps the slot after an abort, unless an attempt has admitted this one too.
         aborted_heights = self._chain.get_epoch(height).aborted_heights
@@ -172,10 +174,18 @@ class PromiseChecker:
         if not isinstance(final := decision.outcome, Final):
             return
         round_number, submissions = decision.round_number, self._submissions[decision.round_number]
-        closed_sets = self._ledger.heights[decision.height].closed_sets.values()
-        counted = {voter: vote_id for _, votes in closed_sets for voter, vote_id in votes.items()}
-        if sorted(counted) != list(final.participants):
-            raise ViolationError("exact_tally", f"{sorted(counted)} are admitted in {decision}")
+        batches = {
+            height: {
+                voter: vote_id
+                for _, votes in self._ledger.heights[height].closed_sets.values()
+                for voter, vote_id in votes.items()
+            }
+            for height in self._chain.list_attempt_heights(round_number, decision.attempt)
+        }
+        votes = [vote for batch in batches.values() for vote in batch.items()]
+        counted, voters = dict(votes), sorted(voter for voter, _ in votes)
+        if voters != list(final.participants):
+            raise ViolationError("exact_tally", f"{voters} are admitted in {decision}")
         if unknown := sorted(counted.items() - submissions.keys()):
             detail = (
                 f"round {round_number} counts {unknown}, which no request submitted with effect"
@@ -189,7 +199,7 @@ class PromiseChecker:
         labels = reference.compute_labels(rows, self._settings.averaged_probe_count, minimum_votes)
         if reference.hash_integers(labels.vector) != final.labels_digest:
             raise ViolationError("exact_tally", f"wrong labels in {decision}; expected {labels}")
-        self.rounds[round_number] = FinalRound(decision, counted, rows, labels)
+        self.rounds[round_number] = FinalRound(decision, counted, batches, rows, labels)
         for peer, vote_id in submissions:
             self._check_acknowledged_vote(round_number, peer, vote_id)
 

@@ -2,6 +2,7 @@
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
 from tallynet.simulation.margins import list_retained_rounds, read_fragment_indices
 from tallynet.simulation.simulation import Simulation
@@ -21,7 +22,7 @@ class RetentionChecker:
         simulation, rounds = self._simulation, []
         self._record_losses(simulation.chain.epoch.height)
         for number in list_retained_rounds(simulation):
-            is_intact = self._loss_height < simulation.chain.finals[number].height
+            is_intact = self._loss_height < min(simulation.promises.rounds[number].batches)
             if is_intact or self._is_stored(number, simulation.registered):
                 rounds.append(number)
         return rounds
@@ -51,9 +52,13 @@ class RetentionChecker:
 
     def _is_stored(self, round_number: int, peers: PeerSet) -> bool:
         """Return whether `peers` have each closed set and enough intact fragments of each vote."""
+        batches = self._simulation.promises.rounds[round_number].batches.items()
+        return all(
+            self._is_batch_stored(height, votes, peers) for height, votes in batches if votes
+        )
+
+    def _is_batch_stored(self, height: int, votes: Admissions, peers: PeerSet) -> bool:
         simulation = self._simulation
-        final_round = simulation.promises.rounds[round_number]
-        height = final_round.decision.height
         layout = simulation.chain.get_epoch(height).layout
         storages = [simulation.nodes[peer].storage for peer in peers]
         for cell_index in range(len(layout.cells)):
@@ -65,5 +70,5 @@ class RetentionChecker:
         return all(
             sum((vote, index) not in corrupt for index in set().union(*indices[vote].values()))
             >= layout.slice_count
-            for vote in final_round.counted.items()
+            for vote in votes.items()
         )

@@ -7,6 +7,7 @@ from random import Random
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member, Removal
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.simulation.chain import Chain
@@ -23,6 +24,7 @@ from tallynet.simulation.scheduler import Scheduler
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
 
+_LOSS_REPORT_INTERVAL_SECONDS = 1.0
 _CONDITION_INTERVAL_SECONDS = 0.25
 
 
@@ -111,6 +113,26 @@ class Simulation:
         pending = process.peer.requests.get_status().pending_removals
         if pending is not None and pending.state in ("refused", "withdrawn"):
             self.request_removal(process, peers)
+
+    def request_abort(self, peer: int) -> None:
+        """Have `peer` report a lost vote until the attempt ends, as if its searches had failed."""
+        position = (self.chain.epoch.round_number, self.chain.epoch.attempt)
+
+        def send_report() -> None:
+            epoch, process = self.chain.epoch, self.nodes[peer].process
+            if (epoch.round_number, epoch.attempt) != position:
+                return
+            cell = epoch.layout.get_cell(peer)
+            if process is not None and process.is_active and cell is not None:
+                report = InputLost(epoch.height, 0, cell.index, peer)
+                if self.chain.observe_process(process) == epoch.height:
+                    process.call_peer(
+                        process.peer.handle_message, peer, process.peer.tag_message(report)
+                    )
+                    process.request_flush()
+            self.scheduler.call_later(_LOSS_REPORT_INTERVAL_SECONDS, send_report)
+
+        send_report()
 
     def reset_counters(self) -> None:
         self.network.message_counts.clear()

@@ -11,6 +11,8 @@ from tallynet.protocol.placement.repairers import (
     assign_stored_fragments,
     build_repair_view,
 )
+from tallynet.protocol.records.batch import Batch
+from tallynet.protocol.records.ledger import build_own_batch
 from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
 
 
@@ -19,7 +21,7 @@ def get_repair_view(history: History) -> RepairView:
 
 
 class Custody:
-    """The roles of `epoch`. Once its round is final, current peers succeed those that are gone."""
+    """The roles of `epoch`. Once its votes are listed, current peers succeed lost ones."""
 
     def __init__(self, history: History, epoch: Epoch) -> None:
         self._history = history
@@ -31,9 +33,24 @@ class Custody:
         is_round_final = epoch.round_number <= history.last_final_round
         return is_round_final and epoch.height == history.get_last_height(epoch.round_number)
 
+    @property
+    def is_listed(self) -> bool:
+        """Whether the ledger of the round, which may be open, has the height's closed sets."""
+        epoch = self._epoch
+        if epoch.height == self._history.height:
+            return False
+        return self.is_final or epoch.height in self._history.list_batch_heights(epoch.round_number)
+
+    def read_batch(self) -> Batch | None:
+        """Return the closed sets that the height's decision has listed, if it is decided."""
+        if self._epoch.height == self._history.height:
+            return None
+        return build_own_batch(self._epoch.ledger, self._history.get_decision(self._epoch.height))
+
     def check_fragment_index(self, cell: Cell, fragment_index: int) -> None:
-        """Raise `RemoteProtocolError` for an invalid index. Repair adds parity to a final round."""
-        if not (self.is_final and fragment_index < MAXIMUM_FRAGMENT_COUNT):
+        """Raise `RemoteProtocolError` for an invalid index. Repair adds parity to a batch."""
+        is_decided = self._epoch.height < self._history.height  # an abort keeps that parity
+        if not (is_decided and fragment_index < MAXIMUM_FRAGMENT_COUNT):
             cell.check_fragment_index(fragment_index)
 
     def is_custodian(self, peer: int, voter: int) -> bool:
@@ -45,11 +62,11 @@ class Custody:
         # The holders of the open attempt carry over the votes of its aborted ones.
         current = self._history.epoch
         new_cell = current.layout.get_cell(voter)
-        is_open = self._epoch.round_number == current.round_number
+        is_open = self._epoch.height in current.aborted_heights
         return is_open and new_cell is not None and peer in new_cell.rule.members
 
     def get_stored_fragments(self, cell: Cell) -> Mapping[int, int]:
-        """Return the peer that must store each fragment index of `cell`, whose round is final."""
+        """Return the peer that must store each fragment index of `cell`, which is listed."""
         history, epoch = self._history, self._epoch
         reachable = history.get_decision(epoch.height).reachable
         return assign_stored_fragments(
@@ -61,7 +78,7 @@ class Custody:
 
         While many holders are unreachable, some more peers follow for each of them.
         """
-        if not self.is_final:
+        if not self.is_listed:
             return
         stored = self.get_stored_fragments(cell)
         indices = sorted(stored, key=lambda index: (index < first_index, index))

@@ -61,6 +61,7 @@ class Epoch:
     placement_height: int  # the first height with this layout's placement
     earlier_quorum_time: float | None  # the Unix time at which an earlier height had its quorum
     incarnations: Mapping[int, int]  # by acceptor: the one that the previous decision names
+    earlier_straggler_seconds: float  # for how long earlier heights have awaited stragglers
     round_height: int  # the first height of the round
     attempt_height: int  # the first height of the attempt
     reset_height: int  # the one after the last decision that reset the round's codec, or 0
@@ -145,6 +146,10 @@ class History:
         return max(1, last_round - self._genesis.settings.retained_round_count + 1)
 
     @property
+    def abort_count(self) -> int:
+        return len(self._attempt_heights) - 1
+
+    @property
     def recently_reachable(self) -> PeerSet:
         return self._reachability.peers
 
@@ -156,6 +161,17 @@ class History:
         """Return the heights of a round that is final or current."""
         last_height = self.get_last_height(round_number)
         return range(self.get_last_height(round_number - 1) + 1, last_height + 1)
+
+    def list_aborted_heights(self, round_number: int, height: int) -> range:
+        """Return the heights of the round's attempts before that of `height`."""
+        first_height = self.list_heights(round_number).start
+        attempt_height = self._attempt_heights[bisect.bisect(self._attempt_heights, height) - 1]
+        return range(first_height, max(first_height, attempt_height))
+
+    def list_batch_heights(self, round_number: int) -> list[int]:
+        """Return the heights whose closed sets the round's ledger has outside its sum."""
+        batches = self.get_ledger(round_number).batches
+        return [batch.height for batch in batches if not batch.is_recovered]
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -245,7 +261,7 @@ class History:
         )
         named = () if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).incarnations
         round_height = self.list_heights(position.round_number).start
-        attempt_height = self._attempt_heights[bisect.bisect(self._attempt_heights, height) - 1]
+        outcome = None if height == BOOTSTRAP_HEIGHT else self.get_decision(height - 1).outcome
         return Epoch(
             *position,
             registry,
@@ -253,8 +269,9 @@ class History:
             placement_height,
             quorum_time,
             dict(named),
+            outcome.straggler_age_ms / 1000 if isinstance(outcome, Checkpoint) else 0.0,
             round_height,
-            max(round_height, attempt_height),
+            self.list_aborted_heights(position.round_number, height).stop,
             self.find_reset_height(position.round_number, height),
             partial(self._compute_ledger, position.round_number, height),
             settings,

@@ -27,9 +27,9 @@ def read_own_vote_id(disk: Disk, round_number: int, height: int) -> VoteId | Non
     return None if saved is None else get_vote_id(saved.digest)
 
 
-def find_admitted_attempt(disk: Disk, heights: range, vote_digest: bytes) -> int:
-    """Return the last attempt that admitted that vector, or 0. `heights` starts at attempt 1."""
+def find_admitted_height(disk: Disk, heights: range, vote_digest: bytes) -> int | None:
+    """Return the last of `heights` that admitted that vector."""
     for height in reversed(heights):
         if is_id_of_vote(disk.read_row(Key(Table.ADMISSION, height)), vote_digest):
-            return height - heights.start + 1
-    return 0
+            return height
+    return None

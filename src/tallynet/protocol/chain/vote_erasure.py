@@ -19,8 +19,10 @@ def erase_removed_voters(disk: Disk, history: History) -> None:
     removed_count, start_round = (0, 1) if row is None else decode_value(row, tuple[int, int])
     if not (rounds := range(start_round if removed_count == len(removed) else 1, stop_round)):
         return
-    for round_number in rounds:
-        key = Key(Table.VOTE_IDS, history.get_last_height(round_number))
+    for height in range(
+        history.list_heights(rounds[0]).start, history.list_heights(rounds[-1]).stop
+    ):
+        key = Key(Table.VOTE_IDS, height)
         vote_ids = decode_value(row, Admissions) if (row := disk.read_row(key)) else {}
         if not removed.isdisjoint(vote_ids):
             kept = {voter: item for voter, item in vote_ids.items() if voter not in removed}

@@ -54,7 +54,7 @@ class Timing:
     close_delay_seconds: float = 2.0
     # The minimum time between two ballots that only poll the fleet.
     poll_interval_seconds: float = 1.0
-    # How long a reason to abort must hold while a quorum is reachable.
+    # How long the cause of an abort or a checkpoint must hold while a quorum is reachable.
     abort_timeout_seconds: float = 6.0
     # The bootstrap decision waits for absent peers until none has arrived for this long.
     bootstrap_timeout_seconds: float = 10.0
@@ -187,6 +187,11 @@ class Timing:
         return self.abort_timeout_seconds
 
     @property
+    def drain_timeout_seconds(self) -> float:
+        """How long a checkpoint waits for the uploads in progress. Later votes wait for it."""
+        return self.ping_interval_seconds / 2
+
+    @property
     def cell_abort_timeout_seconds(self) -> float:
         """The abort timeout for a cell that cannot commit, unless voters are returning."""
         return self.abort_timeout_seconds / 2
@@ -213,7 +218,7 @@ class Timing:
 
     @property
     def renewal_backoff_seconds(self) -> float:
-        """The first delay of an abort for returned servers, if it may be a repetition."""
+        """The first delay of a checkpoint for returned servers, if it may be a repetition."""
         return 2 * self.takeover_delay_seconds
 
     @property

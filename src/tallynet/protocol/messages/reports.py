@@ -33,12 +33,14 @@ class CellReport(AttemptMessage, tag=23):
     is_answer: bool = False  # to a `CloseRequest`; it does not ask its receiver to propose
     blocked_voters: PeerSet = NO_PEERS  # of `blocked_cells`: those that have submitted a vote
     quorum_time: UnixTime | None = None  # the earliest that a proposer has announced in the round
+    is_checkpoint: bool = False  # some of the cells have been asked to close for one
 
 
 class ClosingStage(enum.IntEnum):
     OPEN = 0
     DRAINING = 1  # the quorum has voted: close once no further vote is expected
     FORCED = 2  # the straggler timeout has passed: close now
+    CHECKPOINT = 3  # the attempt continues at the next height: close once the uploads have arrived
 
 
 class CloseRequest(AttemptMessage, tag=24):
@@ -58,6 +60,8 @@ class InputLost(AttemptMessage, tag=26):
     silent_sources: PeerSet = NO_PEERS  # may have it, but have not answered the sender
     # A final round's tally lacks all executors of a cell. `cell_index` is then the sender's cell.
     is_final: bool = False
+    # The height and the cell, if they are of a batch. `cell_index` is then the sender's cell too.
+    batch_cell: tuple[Natural, PeerIndex] | None = None
 
 
 class RouteRefused(AttemptMessage, tag=33):

@@ -33,6 +33,7 @@ class CellEntry(Struct, frozen=True, array_like=True):
 class CellState:
     def __init__(self, entries: Iterable[bytes] = ()) -> None:
         self.admissions: Admissions = {}
+        self.voters = NO_PEERS  # the keys of `admissions`
         self.is_closed = False
         self.partial_length = 0  # of the log, up to its last partial entry
         self.lacking_holders = NO_PEERS
@@ -51,6 +52,7 @@ class CellState:
             if voter not in self.admissions
         }
         self.admissions.update(added)
+        self.voters |= PeerSet.from_indices(added)
         self.is_closed = entry.is_close
         self._length += 1
         if entry.lacking_holders:
@@ -84,7 +86,9 @@ def check_entries(entries: Iterable[bytes], voters: PeerSet) -> None:
         except msgspec.DecodeError as error:
             raise RemoteProtocolError(f"invalid cell log entry: {error}") from error
         if not PeerSet.from_indices(entry.admissions) <= voters:
-            raise RemoteProtocolError("a cell log entry admits a voter of another cell")
+            raise RemoteProtocolError(
+                "a cell log entry admits a voter of another cell, or a listed one"
+            )
 
 
 def compute_entry_hash(encoded_entry: bytes) -> bytes:

@@ -50,9 +50,6 @@ class AbortCause(enum.IntEnum):
     RECOVERY = 4
     LOST_LABELS = 5
     LOST_SUM = 6
-    MEMBERSHIP = 7
-    RENEWAL = 8
-    RETURNED_SERVERS = 9
 
 
 class Abort(Struct, frozen=True, array_like=True, tag=2):
@@ -64,7 +61,6 @@ class Abort(Struct, frozen=True, array_like=True, tag=2):
     recovered: tuple[Batch, ...] = ()
     released: tuple[Release, ...] = ()
     drops_sum: bool = False
-    returned_servers: PeerSet = NO_PEERS  # with the cause `RETURNED_SERVERS`
 
 
 class Checkpoint(Struct, frozen=True, array_like=True, tag=3):
@@ -72,6 +68,8 @@ class Checkpoint(Struct, frozen=True, array_like=True, tag=3):
 
     batch: Batch
     recovered: tuple[Batch, ...] = ()  # votes of released cells, from earlier heights
+    returned_servers: PeerSet = NO_PEERS  # they count in full again; a repetition backs off
+    straggler_age_ms: Natural = 0  # for how long the attempt has had enough votes
 
 
 Outcome = Bootstrap | Final | Abort | Checkpoint

@@ -85,6 +85,21 @@ def list_batches(outcome: Outcome) -> tuple[Batch, ...]:
     return outcome.recovered if outcome.batch is None else (outcome.batch, *outcome.recovered)
 
 
+def build_own_batch(ledger: Ledger, decision: Decision) -> Batch | None:
+    """Return the closed sets of its own height that `decision` lists. `ledger` precedes it."""
+    if isinstance(outcome := decision.outcome, Final):
+        return build_final_batch(ledger, decision.height, outcome)
+    return outcome.batch if isinstance(outcome, Abort | Checkpoint) else None
+
+
+def release_batches(ledger: Ledger) -> tuple[Release, ...]:
+    """Return the releases by which an `Abort` unlists every batch."""
+    return tuple(
+        Release(batch.height, PeerSet.from_indices(batch.closed_set_checksums), batch.voters)
+        for batch in ledger.batches
+    )
+
+
 def build_final_batch(ledger: Ledger, height: int, final: Final) -> Batch:
     checksums = dict(enumerate(final.closed_set_checksums))
     return Batch(height, final.participants - ledger.voters, checksums)

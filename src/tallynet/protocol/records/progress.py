@@ -38,7 +38,7 @@ def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Setti
         return False
     if registry.find_shortfall(admitted, settings):
         return bool(registry.find_shortfall(admitted | intermittent, settings))
-    return len(admitted | intermittent) < registry.compute_target(settings)
+    return len((admitted & registry.indices) | intermittent) < registry.compute_target(settings)
 
 
 def describe_untrusted_quorum(responders: Responders) -> str:

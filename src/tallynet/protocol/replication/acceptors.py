@@ -24,6 +24,7 @@ from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.replication.ledger_checks import check_ledger_changes
 from tallynet.tally.labels import Labels
 
 CELL_LOG = b"cell"
@@ -164,12 +165,9 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a removal names another key than the registered one")
         if decision.cluster_version or decision.settings_order:
             raise RemoteProtocolError("the decision sets cluster_version or settings_order")
+        check_ledger_changes(epoch, decision)
         if not isinstance(outcome, Final):
             return None
-        if len(outcome.closed_set_checksums) != len(epoch.layout.cells):
-            raise RemoteProtocolError("the decision does not name the closed set of every cell")
-        if not outcome.participants <= epoch.registry.indices:
-            raise RemoteProtocolError("a participant is not registered")
         if shortfall := epoch.registry.find_shortfall(outcome.participants, self._settings):
             raise RemoteProtocolError(shortfall)
         if self._labels.fetch_codec(epoch) is None:

@@ -46,8 +46,7 @@ class _PeerCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         driver = self._driver
         status, traffic = driver.get_status(), driver.transport.counters
-        # Every decision after the first is either a final round or an abort.
-        abort_count = max(0, status.height - 2 - status.last_final_round)
+        abort_count = driver.requests.abort_count
         disk = _measure_disk(driver.directory.state_path)
         gauges = (
             ("ready", "1 if the peer is ready, 0 while it catches up.", status.state == "ready"),

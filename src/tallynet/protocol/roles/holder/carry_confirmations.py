@@ -130,6 +130,7 @@ class CarryConfirmations:
 
     def _select_unsettled(self, voters: PeerSet) -> PeerSet:
         voters = (voters & self._epoch.registry.indices) - self._settled_voters
+        voters -= self._epoch.ledger.voters
         return PeerSet.from_indices(filterfalse(self._holder.is_admitted, voters))
 
     def _find_awaited_holders(self) -> PeerSet:

@@ -18,6 +18,7 @@ from tallynet.protocol.messages.cell_log import (
 )
 from tallynet.protocol.messages.dispersal import ReceiptRequest, StoreFragments
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import (
     CellEntry,
     CellStateCache,
@@ -26,7 +27,6 @@ from tallynet.protocol.records.cell_log import (
     compute_entry_hash,
     compute_log_hash,
 )
-from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.roles.holder.receipt_reporter import ReceiptReporter
@@ -98,7 +98,7 @@ class Holder:
         if (request := self._resolve_request(message.request)) is None:
             return
         if isinstance(request, Accept):
-            check_entries(request.entries, self._cell.voters)
+            check_entries(request.entries, self._cell.voters - self._store.epoch.ledger.voters)
         previous_log = self._acceptor.state.log
         self._store.save_fragments()  # they share the acceptor's fsync
         self._acceptor.handle_request(request, send_reply)
@@ -120,17 +120,17 @@ class Holder:
         else:
             self._store.fetch_closed_set(self._cell)
 
-    def recover_closed_set(self, final: Final, store: VoteStore) -> None:
-        """Take the closed set from the log, which is about to be deleted, or else fetch it.
+    def recover_closed_set(self, batch: Batch, store: VoteStore) -> None:
+        """Take the closed set from the log, which a `Final` deletes, or else fetch it.
 
-        The attempt has ended, so `store` replaces this holder's own.
+        The height has ended, so `store` replaces this holder's own.
         """
         state = self._states.compute_state(self._acceptor.state.log.entries)
         cell_index = self._cell.index
         if (
             state.is_closed
             and compute_closed_set_checksum(state.admissions)
-            == final.closed_set_checksums[cell_index]
+            == batch.closed_set_checksums[cell_index]
         ):
             store.add_closed_set(cell_index, state.admissions)
         else:

@@ -1,8 +1,8 @@
 """Keeps a cell leader at work for admitted votes whose voters may be offline.
 
 Leaders and the proposer keep their roles in memory only, and start them on request. So after a
-restart or an abort, only the holders' logs show that the round has votes. The leader's reports then
-make the proposer activate the leaders of the other cells.
+restart or a decision, only the ledger and the holders' logs show that the round has votes. The
+leader's reports then make the proposer activate the leaders of the other cells.
 """
 
 import math
@@ -34,14 +34,15 @@ class LeaderReminder:
         self._cell = cell
         self._acceptor = acceptor
         self._retries = detector.create_retries()
-        has_stored_votes = any(
+        is_holder = environment.identity.index in cell.rule.members
+        has_stored_votes = (bool(epoch.ledger.voters) and is_holder) or any(
             read_acceptor_state(disk, height, CELL_LOG).log.entries
             for height in (*epoch.aborted_heights, epoch.height)
         )
         self._start_time = -math.inf if has_stored_votes else math.inf
 
     def request_leader(self) -> None:
-        """Call it on every check while this peer is ready and has no vote of its own."""
+        """Call it on every check while this peer is ready and requests no admission itself."""
         if self._start_time == math.inf:
             if not self._acceptor.state.log.entries:
                 return

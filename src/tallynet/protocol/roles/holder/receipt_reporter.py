@@ -31,7 +31,8 @@ class ReceiptReporter:
         self._disk = disk
         self._store = store
         self._height = store.epoch.height
-        self._awaited = set(cell.voters).difference(voter for voter, _ in store.fragments)
+        unlisted = cell.voters - store.epoch.ledger.voters
+        self._awaited = set(unlisted).difference(voter for voter, _ in store.fragments)
         self._absent = set(cell.voters & store.epoch.layout.absent)
         self._unreported: dict[FragmentKey, None] = {}
 

@@ -4,8 +4,11 @@ Any voter of the cell can lead. The role starts when a peer is addressed as the 
 first candidate at warm-up, and lasts while no earlier candidate is reachable.
 """
 
+import dataclasses
 import math
+from collections import ChainMap
 from collections.abc import Callable
+from functools import cached_property
 from random import Random
 
 from msgspec.structs import replace
@@ -37,6 +40,7 @@ from tallynet.protocol.placement.margins import count_required_holders
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,
+    CellState,
     VoteId,
     compute_closed_set_checksum,
     count_exclusive_holders,
@@ -82,6 +86,8 @@ class CellLeader:
         self._detector = detector
         self._epoch = epoch = store.epoch
         self._cell = cell
+        self._unlisted = cell.voters - epoch.ledger.voters  # no other voter is admitted
+        self._unlisted_count = len(self._unlisted)
         self._store = store
         self._router = router
         self._has_proposal = has_proposal
@@ -89,7 +95,12 @@ class CellLeader:
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
         self._migrations = MigrationTracker(
-            environment, detector, tunnels, epoch, cell, self._tracker
+            environment,
+            detector,
+            tunnels,
+            epoch,
+            dataclasses.replace(cell, voters=self._unlisted),
+            self._tracker,
         )
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
@@ -106,6 +117,7 @@ class CellLeader:
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
         self._stage = ClosingStage.OPEN
+        self._drain_deadline = math.inf  # of a checkpoint
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
@@ -159,6 +171,11 @@ class CellLeader:
         unsettled = [] if is_closed else self._migrations.list_unsettled_voters(admissions)
         return self._cell.voters - PeerSet.from_indices(unsettled)
 
+    def list_waiting_voters(self) -> list[int]:
+        """Return the reachable voters whose votes the cell has not admitted."""
+        voters = [*self._tracker.uncommitted, *self._claims]
+        return [voter for voter in voters if voter not in self._detector.suspected]
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         if self._is_first_candidate:
@@ -173,6 +190,8 @@ class CellLeader:
             return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
+        if sender not in self._unlisted:
+            return
         is_repeated = sender in self._tracker.announced or sender in self._claims
         if request.is_slot_unknown:
             self._claims[sender] = request.vote_id
@@ -189,10 +208,7 @@ class CellLeader:
         if self._last_progress is not None and is_repeated:
             self._outbox.send_message(sender, self._last_progress)
         self._propose_entry()
-        if (
-            self.is_leading
-            and not self._find_unannounced_voters(admissions) - self._detector.suspected
-        ):
+        if self.is_leading and not self._find_unannounced_voters() - self._detector.suspected:
             self._send_report()
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
@@ -219,6 +235,9 @@ class CellLeader:
     def handle_close_request(self, sender: int, request: CloseRequest) -> None:
         if request.stage > self._stage:
             self._stage = request.stage
+            if self._stage is ClosingStage.CHECKPOINT:
+                self._drain_deadline = self._clock.now + self._timing.drain_timeout_seconds
+                self._clock.schedule_check(self._clock.now)
             self._migrations.repeat_old_searches()
         self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         if not self.is_leading:
@@ -229,7 +248,7 @@ class CellLeader:
         if self.is_leading and sender != self._report_recipient:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
-        is_sealed = self._stage is not ClosingStage.OPEN
+        is_sealed = self._stage in (ClosingStage.DRAINING, ClosingStage.FORCED)
         status = RoundStatus(is_sealed, request.progress, self._is_blocked)
         self._last_progress = CellView(self._epoch.height, status=status)
         self._announce_progress()
@@ -255,11 +274,10 @@ class CellLeader:
         self._send_report()
 
     def _lead_voting(self) -> None:
-        admissions, is_closed = self._get_committed()
-        missing = self._find_unannounced_voters(admissions)
+        missing = self._find_unannounced_voters()
         self._presence.watch_voters(missing, self._is_stalled, self._voting_time)
         self._announce_progress()
-        if is_closed:
+        if self._get_committed()[1]:
             return
         self._log.check_timeouts()
         proposed, is_blocked = self._log.proposed, self._log.is_blocked
@@ -317,7 +335,7 @@ class CellLeader:
         self._batch_time = self._clock.now
         self._clock.schedule_check(self._batch_time + interval)
         self._propose_entry(is_due=True)
-        self._presence.share_view(PeerSet.from_indices(self._get_committed()[0]))
+        self._presence.share_view(self._get_admitted_voters() | self._epoch.ledger.voters)
         if pending:
             request = ReceiptRequest(self._epoch.height, pending, self._tracker.is_compact)
             for holder in self._cell.holders:
@@ -354,8 +372,8 @@ class CellLeader:
             (self._log.proposed or self._log.committed).admissions
         )
 
-    def _find_unannounced_voters(self, admissions: Admissions) -> PeerSet:
-        return self._cell.voters - PeerSet.from_indices([*admissions, *self._tracker.announced])
+    def _find_unannounced_voters(self) -> PeerSet:
+        return self._unlisted - self._get_admitted_voters() - self._tracker.announced_voters
 
     def _take_role(self) -> None:
         self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
@@ -372,16 +390,25 @@ class CellLeader:
         closed_set = self._store.get_closed_set(self._cell.index)
         return (self._log.committed.admissions, False) if closed_set is None else (closed_set, True)
 
+    def _get_admitted_voters(self) -> PeerSet:
+        return self._closed_summary[0] if self._get_committed()[1] else self._log.committed.voters
+
+    @cached_property
+    def _closed_summary(self) -> tuple[PeerSet, int]:
+        """The voters and the checksum of the closed set. Read it only once that is known."""
+        admissions, _ = self._get_committed()
+        return PeerSet.from_indices(admissions), compute_closed_set_checksum(admissions)
+
     def _propose_entry(self, is_due: bool = False) -> None:
         """Append the durable votes if a batch is due, or if no other vote is on its way."""
         proposed = self._log.proposed
         if proposed is None or proposed.is_closed:
             return
-        durable = self._tracker.durable
-        batch = {voter: durable[voter] for voter in sorted(durable.keys() - proposed.admissions)}
-        is_complete = len(proposed.admissions) + len(batch) == len(self._cell.voters)
+        durable = self._tracker.durable.items()
+        batch = dict(sorted(vote for vote in durable if vote[0] not in proposed.admissions))
+        is_complete = len(proposed.admissions) + len(batch) == self._unlisted_count
         is_drained = not self._list_pending_voters()
-        is_close = is_complete or self._should_close(proposed.admissions | batch, is_drained)
+        is_close = is_complete or self._should_close(proposed, batch, is_drained)
         if is_close or (batch and (is_due or is_drained)):
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
@@ -390,18 +417,20 @@ class CellLeader:
             entry = CellEntry(batch, is_close, lacking_holders)
             self._log.append_entry(entry, self._tracker.find_holders(batch))
 
-    def _should_close(self, admissions: Admissions, is_drained: bool) -> bool:
-        if self._stage is ClosingStage.FORCED:
-            return not self._migrations.is_pending(admissions)
-        missing = self._cell.voters - PeerSet.from_indices(admissions) if is_drained else NO_PEERS
-        return (
-            self._stage is ClosingStage.DRAINING
-            and is_drained
-            and not self._migrations.is_pending(admissions)
-            and not self._presence.is_vote_expected(missing, self._voting_time)
-        )
+    def _should_close(self, proposed: CellState, batch: Admissions, is_drained: bool) -> bool:
+        if self._stage is ClosingStage.OPEN:
+            return False
+        if self._stage is ClosingStage.DRAINING:
+            missing = self._unlisted - proposed.voters - PeerSet.from_indices(batch)
+            if not is_drained or self._presence.is_vote_expected(missing, self._voting_time):
+                return False
+        is_draining = self._stage is ClosingStage.CHECKPOINT and not is_drained
+        if is_draining and not self._clock.check_deadline(self._drain_deadline):
+            return False
+        return not self._migrations.is_pending(ChainMap(batch, proposed.admissions))
 
     def _handle_commit(self, added: Admissions) -> None:
+        self._tracker.record_commit(added)
         if self._log.committed.is_closed:
             self._store.add_closed_set(self._cell.index, self._log.committed.admissions)
         self._send_report()
@@ -450,11 +479,10 @@ class CellLeader:
 
     def _build_report(self) -> CellReport:
         height = self._epoch.height
-        admissions, is_closed = self._get_committed()
-        admitted = PeerSet.from_indices(admissions)
+        is_closed, admitted = self._get_committed()[1], self._get_admitted_voters()
         unreachable = self._presence.report_unreachable_voters()
         # Announced votes are not waited for here: a draining cell waits for them by itself.
-        missing = NO_PEERS if is_closed else self._find_unannounced_voters(admissions)
+        missing = NO_PEERS if is_closed else self._find_unannounced_voters()
         is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or self.is_carrying
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = self._is_blocked
@@ -469,12 +497,11 @@ class CellLeader:
             returned=self._presence.find_returned_voters(self._timing.return_window_seconds),
             waiting_cells=cells if is_waiting else NO_PEERS,
             blocked_cells=cells if is_blocked else NO_PEERS,
-            closed_set_checksums=(
-                {index: compute_closed_set_checksum(admissions)} if is_closed else {}
-            ),
+            closed_set_checksums={index: self._closed_summary[1]} if is_closed else {},
             uplinks=dict(self._uplinks) if is_closed else {},
             blocked_voters=PeerSet.from_indices(submitted),
             quorum_time=self._get_quorum_time(),
+            is_checkpoint=self._stage is ClosingStage.CHECKPOINT,
         )
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:

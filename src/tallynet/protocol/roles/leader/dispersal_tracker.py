@@ -37,7 +37,11 @@ class DispersalTracker:
         # Only the voter itself, or the peer that the leader asked to carry its vote over, can
         # announce a vote. Fragments alone admit nothing.
         self.announced: dict[int, tuple[VoteId, int]] = {}  # voter -> (vote id, announcer)
+        self.announced_voters = NO_PEERS  # the keys of `announced`
+        # Neither has a committed vote, so no scan grows with the votes so far.
+        self.uncommitted: dict[int, tuple[VoteId, int]] = {}  # a part of `announced`
         self.durable: Admissions = {}
+        self._committed: set[int] = set()
         self.is_compact = True  # whether one receipt may cover several votes
         self.progress_time = -math.inf  # of the last new announcement or receipt
         self.request_time = -math.inf  # of the last request to disperse fragments again
@@ -53,20 +57,30 @@ class DispersalTracker:
     def add_announcement(self, voter: int, vote_id: VoteId, announcer: int) -> None:
         if self.announced.get(voter) != (vote_id, announcer):
             self.announced[voter] = (vote_id, announcer)
+            self.announced_voters |= PeerSet(1 << voter)
+            if voter not in self._committed:
+                self.uncommitted[voter] = (vote_id, announcer)
             self._receipts[voter, vote_id].progress_time = self.progress_time = self._clock.now
         self._check_vote(voter)
 
     def withdraw_announcements(self, announcer: int, is_own: bool) -> None:
         """Forget the lost vote of `announcer`, or those it carried, to have them carried anew."""
-        for voter, (_, peer) in list(self.announced.items()):
+        for voter, (_, peer) in list(self.uncommitted.items()):
             if peer == announcer and (voter == announcer) == is_own:
-                del self.announced[voter]
+                del self.announced[voter], self.uncommitted[voter]
+                self.announced_voters -= PeerSet(1 << voter)
+
+    def record_commit(self, voters: Iterable[int]) -> None:
+        for voter in voters:
+            self._committed.add(voter)
+            self.uncommitted.pop(voter, None)
+            self.durable.pop(voter, None)
 
     def list_pending_voters(self, admitted: Admissions) -> list[int]:
         """Return the voters whose announced votes may yet become durable."""
         return [
             voter
-            for voter, (_, announcer) in self.announced.items()
+            for voter, (_, announcer) in self.uncommitted.items()
             if voter not in admitted
             and voter not in self.durable
             and announcer not in self._detector.suspected
@@ -126,7 +140,7 @@ class DispersalTracker:
         # A delegate on a slow link disperses its share of the pending votes one after the other.
         if queue_delay := self._detector.delays.find_max_delay(holders := self._cell.holders):
             queue_delay *= math.ceil(len(self.list_pending_voters(admitted)) / len(holders))
-        for voter, (vote_id, announcer) in self.announced.items():
+        for voter, (vote_id, announcer) in self.uncommitted.items():
             if voter in admitted or self._check_vote(voter):
                 continue
             if not self._detector.watch_peer(announcer):
@@ -175,7 +189,7 @@ class DispersalTracker:
 
     def _check_vote(self, voter: int) -> bool:
         """Return whether enough distinct fragments are durable on reachable holders."""
-        if voter not in self.durable and voter in self.announced:
+        if voter not in self.durable and voter in self.uncommitted:
             self._update_placements()
             vote_id = self.announced[voter][0]
             bitmap = self._get_durable_bitmap(self._receipts[voter, vote_id])

@@ -87,7 +87,7 @@ class MigrationTracker:
         self._tunnel_delay = 0.0  # of the silent sources
         self._reachable_count = 0  # of the fleet: the lowest since the searches were last repeated
 
-    def is_pending(self, admitted: Admissions) -> bool:
+    def is_pending(self, admitted: Container[int]) -> bool:
         """Return whether closing the cell now could drop a vote of an earlier attempt."""
         return self._epoch.attempt > 1 and any(
             voter not in admitted and not self.is_slot_free(voter) for voter in self._cell.voters
@@ -95,7 +95,7 @@ class MigrationTracker:
 
     def is_transferring(self, admitted: Admissions) -> bool:
         """Like `is_pending`, but without the running voters that have announced no vote yet."""
-        voters = itertools.chain(self._carriers, self._tracker.announced)
+        voters = itertools.chain(self._carriers, self._tracker.uncommitted)
         return any(voter not in admitted and not self.is_slot_free(voter) for voter in voters)
 
     def list_unsettled_voters(self, admitted: Admissions) -> list[int]:

@@ -5,6 +5,7 @@ It searches for one value at a time, and a round stays lost until everything of 
 
 from collections.abc import Container, Mapping
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import FragmentKey
@@ -83,7 +84,8 @@ class LossProbe:
         phones = registry.indices - registry.servers
         values: list[_Value]
         if height in self._cells:
-            phones &= history.get_final(history.get_decision(height).round_number)[1].participants
+            batch = self._height_states.get_store(height).custody.read_batch()
+            phones &= NO_PEERS if batch is None else batch.voters
             values = [*sorted(self._cells[height])] if phones else []
         else:
             keys = sorted(key for key in lost[height] if key[0] in phones)

@@ -106,22 +106,24 @@ class Repair:
         self._has_failed = False  # whether the last job was blocked, or has found a loss
         self._retry_time = self._clock.now  # for a blocked height
         self._epoch = history.epoch  # as of the last decisions
-        self._handover_round = history.last_final_round  # no leaving peer stores a later one
+        self._handover_height = history.height  # no leaving peer stores this or a later one
 
     @property
     def is_taking_over(self) -> bool:
         """Whether this peer's fsynced disk may lack a part of its share that a leaving peer has."""
         if not (self._has_share and self._history.epoch.layout.leaving):
             return False
-        rounds = (self._vote_id_repair.find_missing_round(), *self._queue.rounds.values())
-        lacks_votes = any(number and number <= self._handover_round for number in rounds)
+        heights = list(filter(self._queue.is_listed, self._queue.rounds))
+        if round_number := self._vote_id_repair.find_missing_round():
+            heights.append(self._history.list_heights(round_number).start)
+        lacks_votes = any(height < self._handover_height for height in heights)
         return lacks_votes or self._label_repair.find_missing_round() is not None
 
     @property
     def blocked_rounds(self) -> tuple[list[int], list[int]]:
-        """The final rounds whose labels, and whose votes, only a silent peer may still have."""
-        rounds = (self._queue.rounds.get(height, 0) for height in self._blocked)
-        retained = sorted(n for n in rounds if 0 < n <= self._history.last_final_round)
+        """The rounds whose labels, and whose listed votes, only a silent peer may still have."""
+        heights = filter(self._queue.is_listed, self._blocked.keys() & self._queue.rounds.keys())
+        retained = sorted({self._queue.rounds[height] for height in heights})
         expired = self._vote_id_repair.list_blocked_rounds()
         return self._label_repair.list_blocked_rounds(), expired + retained
 
@@ -163,8 +165,7 @@ class Repair:
         self._await_lacking_holders(previous)
         self.silent_servers.handle_decisions()
         self._vote_id_repair.handle_decisions()
-        first_height = history.get_last_height(history.first_retained_round)
-        self._lost = {height: keys for height, keys in self._lost.items() if height >= first_height}
+        self._lost = {height: keys for height, keys in self._lost.items() if self._is_kept(height)}
         self._lost_open = {}
         self._blocked = {h: key for h, key in self._blocked.items() if h in queue.rounds}
         # A leaving peer is a holder if no other server is reachable. A skipped height may have had
@@ -173,7 +174,7 @@ class Repair:
         if epoch.height > previous.height + 1:
             known_leaving = NO_PEERS
         if epoch.layout.leaving - known_leaving:  # it may have found what this peer holds as lost
-            self._handover_round = history.last_final_round
+            self._handover_height = history.height
             for backfill in self._backfills:
                 backfill.restart_searches(includes_lost=True)
             self._repeat_lost_heights()
@@ -185,7 +186,7 @@ class Repair:
             for height in self._blocked:  # a source that lacked the data may have copied it since
                 self._height_states.unload_height(height)
             self._blocked = {}
-        if self._job is not None and self._job.recovery is not None:
+        if self._job is not None and (self._job.recovery or not self._is_kept(self._job.height)):
             self._end_job()
 
     def has_open_fragments(self) -> bool:
@@ -241,6 +242,13 @@ class Repair:
             if self._job is not None and not self._job.is_syncing:
                 self._advance_job(self._job)
 
+    def _is_kept(self, height: int) -> bool:
+        """Return whether the ledger of a retained round lists the votes of the decided `height`."""
+        history = self._history
+        number = history.get_decision(height).round_number
+        is_retained = number >= history.first_retained_round
+        return is_retained and height in history.list_batch_heights(number)
+
     def _await_lacking_holders(self, ended: Epoch) -> None:
         """A `Final` can list a holder that has missed votes. The next commit deletes the log."""
         decision = self._history.get_decision(ended.height)
@@ -295,7 +303,7 @@ class Repair:
     def _start_job(self, height: int) -> _Job:
         history = self._history
         job = _Job(height, self._queue.assignments[height], recovery=None)
-        if self._queue.rounds[height] > history.last_final_round:
+        if not self._queue.is_listed(height):
             ((cell_index, _),) = job.assignments
             cell = history.load_epoch(height).layout.cells[cell_index]
             status = self._get_log_status(height)

@@ -41,7 +41,7 @@ class RepairQueue:
         self.rounds: dict[int, int] = {}  # by height, in the order of their repair
         # For the heights of `rounds` that are examined: the assignments that are not yet stored.
         self.assignments: dict[int, Assignments] = {}
-        self._stored: dict[int, Assignments] = {}  # by final height: fsynced, or proven lost
+        self._stored: dict[int, Assignments] = {}  # by listed height: fsynced, or proven lost
         self._index = environment.identity.index
         self._can_hold = environment.identity.certificate.is_dialable
         self._disk = disk
@@ -51,6 +51,7 @@ class RepairQueue:
         self._silent_servers = silent_servers
         self._budget = RepairBudget(environment)
         self._last_round = 0  # the last final one that has been considered
+        self._open_batches: set[int] = set()  # the heights of the open round's batches
         self._last_height = BOOTSTRAP_HEIGHT
         self._view: RepairView | None = None
         self.handle_decisions(ended_store=None)
@@ -63,7 +64,7 @@ class RepairQueue:
         for height, number in list(self.rounds.items()):
             if not (retained.start <= number <= self._last_round or number == epoch.round_number):
                 self._remove_height(height)
-        first_height = history.get_last_height(retained.start)
+        first_height = history.list_heights(retained.start).start
         self._stored = {h: items for h, items in self._stored.items() if h >= first_height}
         for height in history.list_heights(epoch.round_number):
             if height > self._last_height and not self._is_fresh(height):
@@ -72,10 +73,21 @@ class RepairQueue:
             self._stored[ended_store.epoch.height] = self._list_own_assignments(ended_store.epoch)
         view = get_repair_view(history)
         first_round = self._last_round + 1 if view == self._view else retained.start
+        open_batches = set(history.list_batch_heights(epoch.round_number))
+        changed = open_batches ^ self._open_batches
+        for height in history.list_heights(epoch.round_number):
+            if height in changed or (height in open_batches and view != self._view):
+                self._add_height(height, epoch.round_number)
+        self._open_batches = open_batches
         for number in reversed(range(max(retained.start, first_round), retained.stop)):
-            self._add_height(history.get_last_height(number), number)
+            for height in history.list_batch_heights(number):
+                self._add_height(height, number)
         self._last_round, self._last_height = history.last_final_round, epoch.height
         self._view = view
+
+    def is_listed(self, height: int) -> bool:
+        """Return whether a ledger has the closed sets of `height`, which is one of `rounds`."""
+        return self.rounds[height] <= self._last_round or height in self._open_batches
 
     def add_open_height(self) -> None:
         epoch = self._history.epoch
@@ -88,12 +100,12 @@ class RepairQueue:
 
     def record_stored(self, height: int, assignments: Assignments) -> None:
         """End the entry of `height`, whose `assignments` are what this peer lacked."""
-        if self.rounds[height] <= self._last_round:
+        if self.is_listed(height):
             self._stored[height] = self._stored.get(height, frozenset()) | assignments
         self._remove_height(height)
 
     def repeat_height(self, height: int) -> None:
-        """Check the disk again for a final, retained `height`."""
+        """Check the disk again for a listed, retained `height`."""
         self._stored.pop(height, None)
         self._add_height(height, self._history.get_decision(height).round_number)
 
@@ -125,10 +137,10 @@ class RepairQueue:
         return self._freshness.get_acceptor_status(height) is AcceptorStatus.FRESH
 
     def _has_own_fragments(self, store: VoteStore) -> bool:
-        """Return whether `store` is of a final round, and complete on the fsynced disk."""
+        """Return whether `store` is listed, and complete on the fsynced disk."""
         height = store.epoch.height
         return (
-            store.custody.is_final
+            store.custody.is_listed
             and self._disk.is_synced(Table.FRAGMENT, height)
             and self._disk.is_synced(Table.CLOSED_SET, height)
             and all(
@@ -140,7 +152,7 @@ class RepairQueue:
 
     def _list_assignments(self, epoch: Epoch) -> Assignments:
         own = self._list_own_assignments(epoch)
-        if epoch.round_number > self._history.last_final_round:
+        if not self.is_listed(epoch.height):
             return frozenset() if self._is_fresh(epoch.height) else own
         custody, view = Custody(self._history, epoch), get_repair_view(self._history)
         cell_indices = set(range(len(epoch.layout.cells)))
@@ -156,7 +168,8 @@ class RepairQueue:
             )
         cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices)
         stored = {cell: custody.get_stored_fragments(cell) for cell in cells}
-        self._confirmations.set_assignments(epoch, stored)
+        if epoch.round_number <= self._last_round:
+            self._confirmations.set_assignments(epoch, stored)
         self._silent_servers.set_fragment_peers(epoch, stored)
         return self._list_missed_assignments(epoch, view).union(
             (cell.index, fragment_index)

@@ -1,5 +1,7 @@
 """A few of today's servers, its *archivists*, store the vote ids of each expired round."""
 
+from collections.abc import Iterator
+
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.vote_ids import read_vote_ids, write_vote_ids
@@ -40,27 +42,28 @@ class VoteIdRepair(Backfill):
         return not self._find_missing_voters(number)
 
     def _fetch_round(self, number: int) -> None:
-        store, cells = self._list_missing_cells(number)
-        closed_sets = filter(None, [store.fetch_closed_set(cell) for cell in cells])
         members = self._history.epoch.registry.members
-        if added := {v: item for items in closed_sets for v, item in items.items() if v in members}:
-            height = store.epoch.height
-            write_vote_ids(self._disk, height, read_vote_ids(self._disk, height) | added)
-            self._unsynced_rounds.append(number)
-            self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
-            self._clock.schedule_check(self._clock.now)
+        for store, cells in self._list_missing_cells(number):
+            sets = filter(None, [store.fetch_closed_set(cell) for cell in cells])
+            if added := {v: item for items in sets for v, item in items.items() if v in members}:
+                height = store.epoch.height
+                write_vote_ids(self._disk, height, read_vote_ids(self._disk, height) | added)
+                self._unsynced_rounds.append(number)
+                self._disk.call_after_sync(lambda: self._unsynced_rounds.remove(number))
+                self._clock.schedule_check(self._clock.now)
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
-        store, cells = self._list_missing_cells(number)
         silent = NO_PEERS
-        for cell in cells:
-            if (peers := store.get_silent_sources(cell)) is None:
-                return None
-            silent |= peers
+        for store, cells in self._list_missing_cells(number):
+            for cell in cells:
+                if (peers := store.get_silent_sources(cell)) is None:
+                    return None
+                silent |= peers
         return silent
 
     def _discard_search(self, number: int) -> None:
-        self._height_states.unload_height(self._history.get_last_height(number))
+        for height in self._history.list_heights(number):
+            self._height_states.unload_height(height)
 
     def _get_required_sources(self) -> PeerSet:
         """A server that is absent keeps what it has, and is asked when it returns."""
@@ -71,14 +74,18 @@ class VoteIdRepair(Backfill):
         """Omit a round that has just expired: its closed sets stay until its row is fsynced."""
         return self._unsynced_rounds
 
-    def _find_missing_voters(self, number: int) -> PeerSet:
-        history, height = self._history, self._history.get_last_height(number)
-        if self._index not in iterate_archivists(history.epoch.layout, height):
-            return NO_PEERS
-        voters = history.get_final(number)[1].participants & history.epoch.registry.indices
-        return voters - PeerSet.from_indices(read_vote_ids(self._disk, height))
+    def _find_missing_voters(self, number: int) -> dict[int, PeerSet]:
+        """Return them by the height of their batch."""
+        history, registered = self._history, self._history.epoch.registry.indices
+        missing = {}
+        for batch in history.get_ledger(number).batches:
+            if self._index in iterate_archivists(history.epoch.layout, batch.height):
+                stored = PeerSet.from_indices(read_vote_ids(self._disk, batch.height))
+                if voters := (batch.voters & registered) - stored:
+                    missing[batch.height] = voters
+        return missing
 
-    def _list_missing_cells(self, number: int) -> tuple[VoteStore, list[Cell]]:
-        store = self._height_states.get_store(self._history.get_last_height(number))
-        voters = self._find_missing_voters(number)
-        return store, [cell for cell in store.epoch.layout.cells if cell.voters & voters]
+    def _list_missing_cells(self, number: int) -> Iterator[tuple[VoteStore, list[Cell]]]:
+        for height, voters in self._find_missing_voters(number).items():
+            store = self._height_states.get_store(height)
+            yield store, [cell for cell in store.epoch.layout.cells if cell.voters & voters]

@@ -39,7 +39,7 @@ class _Assignment(NamedTuple):
 
     peers: PeerSet
     repairers: PeerSet  # those of `peers` that have not received their fragments during the round
-    abort_count: int  # of the chain before that round's last attempt
+    abort_count: int  # of the chain before that batch, checkpoints included
 
     @property
     def tolerated_count(self) -> int:
@@ -75,13 +75,15 @@ class ShareConfirmations:
     def set_assignments(self, epoch: Epoch, stored: Mapping[Cell, Mapping[int, int]]) -> None:
         """`stored` has the peer for each fragment index, for cells of the final `epoch`."""
         reachable = self._history.get_decision(epoch.height).reachable
-        assignments = self._assignments[epoch.round_number] = []
+        count, assignments = _count_aborts(epoch), self._assignments.get(epoch.round_number, [])
+        assignments = [item for item in assignments if item.abort_count != count]  # other batches
+        self._assignments[epoch.round_number] = assignments
         for cell, peers in stored.items():
             if self._index in cell.rule.members or self._index in peers.values():
                 received = {item for item in enumerate(cell.holders) if item[1] in reachable}
                 repairers = PeerSet.from_indices(peer for _, peer in peers.items() - received)
                 all_peers = PeerSet.from_indices(peers.values())
-                assignments.append(_Assignment(all_peers, repairers, _count_aborts(epoch)))
+                assignments.append(_Assignment(all_peers, repairers, count))
         self._awaited = None
 
     def handle_decisions(self) -> None:
@@ -180,7 +182,7 @@ class ShareConfirmations:
         peers, tolerated_count = assignment.peers, assignment.tolerated_count
         candidates = assignment.repairers
         if not tolerated_count and assignment.abort_count < self._abort_count:
-            candidates = peers  # a replaced disk causes an abort, which records no list of disks
+            candidates = peers  # the checkpoint for a replaced disk may not name it
         unconfirmed = PeerSet.from_indices(
             peer
             for peer in candidates & self._view.available
@@ -196,5 +198,5 @@ class ShareConfirmations:
 
 
 def _count_aborts(epoch: Epoch) -> int:
-    """Every decision before `epoch` is the bootstrap, an abort or the end of a round."""
+    """Count checkpoints too. Any other decision is the bootstrap or the end of a round."""
     return epoch.height - BOOTSTRAP_HEIGHT - epoch.round_number

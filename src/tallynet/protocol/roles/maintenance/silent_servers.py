@@ -66,7 +66,7 @@ class SilentServers:
         self._history = history
         self._find_unreachable_peers = find_unreachable_peers
         self._retries = detector.create_retries()
-        self._cells: dict[int, list[_StoredCell]] = {}  # by final round
+        self._cells: dict[tuple[int, int], list[_StoredCell]] = {}  # by round and listed height
         self._check_time = -math.inf
         self._demand_time = -math.inf  # of the last status request, or change of the silent servers
         self._unlisted = NO_PEERS  # by the heartbeats, as of the last check
@@ -81,16 +81,20 @@ class SilentServers:
         return self._get_dependent_round()[0] if is_server else None
 
     def set_fragment_peers(self, epoch: Epoch, stored: Mapping[Cell, Mapping[int, int]]) -> None:
-        """`stored` has the server of each fragment index, for cells of the final `epoch`."""
+        """`stored` has the server of each fragment index, for cells of the listed `epoch`."""
         cell_count = len(epoch.layout.cells)
-        self._cells[epoch.round_number] = [
+        self._cells[epoch.round_number, epoch.height] = [
             _StoredCell(cell, cell_count, peers.values()) for cell, peers in stored.items()
         ]
         self._cache = None
 
     def handle_decisions(self) -> None:
-        first_round = self._history.first_retained_round
-        self._cells = {n: cells for n, cells in self._cells.items() if n >= first_round}
+        first_round, epoch = self._history.first_retained_round, self._history.epoch
+        self._cells = {
+            (number, height): cells
+            for (number, height), cells in self._cells.items()
+            if number >= first_round and height not in epoch.aborted_heights
+        }
         self._cache = None
 
     def check_timeouts(self) -> None:
@@ -131,9 +135,10 @@ class SilentServers:
         """Return the first such round, and the servers of `silent` on which it depends."""
         if silent:
             view = get_repair_view(self._history)
-            rounds = {**self._cells, self._history.epoch.round_number: self._list_open_cells()}
-            for number in sorted(rounds):
-                for cell in rounds[number]:
+            epoch = self._history.epoch
+            cells = self._cells | {(epoch.round_number, epoch.height): self._list_open_cells()}
+            for number, height in sorted(cells):
+                for cell in cells[number, height]:
                     if peers := cell.find_essential_peers(silent, view):
                         return number, peers
         return None, NO_PEERS

@@ -26,16 +26,17 @@ class LossReports:
         return any(self.find_proven_loss(is_final)[1] is None for is_final in kinds)
 
     @property
-    def has_blocked_read(self) -> bool:
-        return any(is_final for _, is_final in self._list_reports())
+    def has_reports(self) -> bool:
+        return bool(self._list_reports())
 
     def add_report(self, message: InputLost) -> None:
         reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
+        cell_index = message.cell_index if message.batch_cell is None else message.batch_cell[1]
         if message.is_final:
             reason = "a tally read reaches no holder of one of its cells"
-            self._clock.schedule_tick()  # the proposer may be idle
         elif message.voter is None:
-            reason = f"no reachable peer has the closed set of cell {message.cell_index}"
+            reason = f"no reachable peer has the closed set of cell {cell_index}"
+        self._clock.schedule_tick()  # the proposer may be idle
         key = (message.silent_sources, message.is_final)
         self._reports = self._list_reports() | {key: (self._clock.now, reason)}
 

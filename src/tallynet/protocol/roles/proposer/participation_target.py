@@ -2,20 +2,18 @@
 
 The timeout can be hours long, so its start must outlive the proposer. It is a Unix time that
 `Progress` brings to every server's disk, that reports bring back to a proposer that lacks it, and
-that an `Abort` passes to the next attempt. The earliest counts. A wrong clock changes only the
+that a decision passes to the next height. The earliest counts. A wrong clock changes only the
 length of the wait.
 See journal/decisions/target-participation.md.
 """
 
 import math
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.formatting import format_count, format_duration
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.records.serialization import decode_value, encode_value
 
 _QUORUM_TIME_KEY = Key(Table.QUORUM_TIME, 0)
@@ -59,24 +57,19 @@ class ParticipationTarget:
             self._disk.write_row(_QUORUM_TIME_KEY, row)
             self._disk.request_sync()
 
-    def check_target(self, report: CellReport) -> bool:
-        """Return whether the wait is over for a round whose `report` has a quorum."""
-        if len(report.admitted) >= self._vote_count or self._was_closed_early(report):
+    def check_target(self, vote_count: int) -> bool:
+        """Return whether the wait is over for a round whose `vote_count` is a quorum."""
+        if vote_count >= self._vote_count:
             return True
         self.store_quorum_time(self._clock.read_unix_time())
         remaining_seconds = self._timeout_seconds - self.quorum_age_seconds
         self._deadline = min(self._deadline, self._clock.now + remaining_seconds)
         return self._clock.check_deadline(self._deadline)
 
-    def describe_shortfall(self, admitted: PeerSet) -> str:
+    def describe_shortfall(self, vote_count: int) -> str:
         peers = format_count(len(self._epoch.registry.members), "peer")
         timeout = format_duration(self._timeout_seconds)
         return (
-            f"{len(admitted):,} of {peers} have voted; the round stays open for "
+            f"{vote_count:,} of {peers} have voted; the round stays open for "
             f"{self._vote_count:,}, at most {timeout} after its quorum"
         )
-
-    def _was_closed_early(self, report: CellReport) -> bool:
-        """A cell that has closed without all of its votes proves that a proposer ended the wait."""
-        cells = self._epoch.layout.cells
-        return any(cells[index].voters - report.admitted for index in report.closed_set_checksums)

@@ -1,4 +1,4 @@
-"""The proposer runs the ballots that end an attempt with one decision.
+"""The proposer runs the ballots that end a height with one decision.
 
 It *polls* the fleet with phase 1: a quorum that has accepted nothing proves that the height is
 undecided, and the answers show which peers are reachable. Until it proposes, it repeats one ballot.
@@ -26,9 +26,9 @@ from tallynet.protocol.records.decision import (
     BOOTSTRAP_HEIGHT,
     Abort,
     AbortCause,
-    Bootstrap,
+    Checkpoint,
     Decision,
-    Final,
+    Outcome,
     Proposal,
     decode_proposal,
     encode_proposal,
@@ -40,10 +40,12 @@ from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
+from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
+from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState, collect_indices
@@ -88,8 +90,10 @@ class Proposer:
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
-        self._policy = AbortPolicy(
-            environment, self._epoch, self.supervisor, self._changes, self._prover, returned
+        self._polls = polls = StablePolls(self._clock)
+        self._aborts = AbortPolicy(environment, self._epoch, self.supervisor, self._prover, polls)
+        self._checkpoints = CheckpointPolicy(
+            environment, self._epoch, self.supervisor, changes, self._prover, returned, polls
         )
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
@@ -152,7 +156,7 @@ class Proposer:
                 self._start_poll()
             return
         has_work = self._prover.has_work or self._changes or self._returned.peers
-        if not (self.supervisor.is_voting or has_work or self.supervisor.losses.has_blocked_read):
+        if not (self.supervisor.is_voting or has_work or self.supervisor.losses.has_reports):
             return
         self._clock.schedule_tick()
         candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
@@ -205,7 +209,9 @@ class Proposer:
             return not self._is_blocked and new_count >= self._mass_count
         if self._leader is None:
             return True
-        is_due = bool(self._prover.requests) or self._policy.is_waiting
+        if self.supervisor.delays_votes and self._is_poll_complete:
+            return False  # the checkpoint needs a complete poll, and a silent peer delays one
+        is_due = bool(self._prover.requests) or self._polls.is_running
         is_due |= self._changes.removal_time > self._request_time
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
@@ -216,7 +222,8 @@ class Proposer:
         if poll_age >= self._timing.max_retry_delay_seconds:
             is_due |= bool(self._changes) or self.supervisor.needs_poll
         # A proof of freshness needs only a quorum, and silent peers delay the rest by seconds.
-        needs_all = self._policy.needs_complete_poll or bool(self._evidence.lacking_reference)
+        needs_all = self._aborts.needs_complete_poll or self._checkpoints.needs_complete_poll
+        needs_all |= bool(self._evidence.lacking_reference)
         is_settled = self._is_poll_complete or not needs_all
         return is_settled and not self._leader.entries and is_due
 
@@ -279,7 +286,7 @@ class Proposer:
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
             self._is_blocked = True
-            self._policy.reset_timeout()
+            self._polls.reset_timeout()
             self.supervisor.record_poll(has_quorum=False)
             self.supervisor.describe_responders(leader.promised - message.unreachable)
             self._ballots.delay_ballot()
@@ -336,7 +343,7 @@ class Proposer:
 
     def _propose_decision(self, leader: Leader) -> None:
         epoch, labels = self._epoch, b""
-        outcome: Bootstrap | Final | Abort | None = None
+        outcome: Outcome | None = None
         reachable = leader.promised.members
         if (result := self.supervisor.build_final()) is not None:
             had_result, self._has_result = self._has_result, True
@@ -351,16 +358,15 @@ class Proposer:
             if self.supervisor.is_quorum_reachable:
                 reachable = self.supervisor.reachable
         elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
-            outcome = self._policy.build_bootstrap(reachable)
+            outcome = self._aborts.build_bootstrap(reachable)
         elif self._is_poll_complete:
-            outcome = self._policy.build_abort(self._describe_fleet(leader, reachable))
+            outcome = self._select_outcome(self._describe_fleet(leader, reachable))
         if outcome is None:
             return
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
         fleet = self._describe_fleet(leader, reachable)._replace(is_final=result is not None)
         joins, nonces, plan = self._changes.select_changes(fleet)
-        cause = self.supervisor.find_abort_cause() if isinstance(outcome, Abort) else None
-        if cause is not None and not (joins or plan.applied or plan.leaving):
+        if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
             leaders, admitted = self.supervisor.blocked_leaders, self.supervisor.admitted
             reachable = leaders.select_connected_peers(reachable, admitted)
         reachable |= PeerSet.from_indices(member.index for member in joins)
@@ -372,6 +378,7 @@ class Proposer:
             plan.applied,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
+            is_rebalance_requested=isinstance(outcome, Checkpoint),
             leaving=plan.leaving,
             accepted_removals=plan.accepted,
             join_nonces=nonces,
@@ -383,11 +390,19 @@ class Proposer:
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
-        is_urgent = cause is not None and cause.cause is not AbortCause.TALLY_TIMEOUT
+        is_urgent = isinstance(outcome, Abort) and outcome.cause is not AbortCause.TALLY_TIMEOUT
         uplinks = {} if is_urgent else self.supervisor.uplinks
         decision = plan_rebalance(self._settings, epoch, decision, uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_accept(leader)
+
+    def _select_outcome(self, fleet: FleetState) -> Abort | Checkpoint | None:
+        if (checkpoint := self.supervisor.build_checkpoint(self._returned.peers)) is not None:
+            return checkpoint
+        if (abort := self._aborts.find_abort(fleet)) is not None:
+            return self._aborts.confirm_abort(abort, fleet)
+        self._checkpoints.check_causes(fleet)
+        return None
 
     def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
         return FleetState(reachable, leader.promised, self._evidence)

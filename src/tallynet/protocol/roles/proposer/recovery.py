@@ -24,6 +24,7 @@ from tallynet.protocol.records.decision import (
     Decision,
 )
 from tallynet.protocol.records.key_order import KeyOrders
+from tallynet.protocol.records.ledger import release_batches
 from tallynet.protocol.records.registry import compute_share
 
 RECOVERY_REASON = "the operator has recovered the network without a quorum"
@@ -93,9 +94,11 @@ class Recovery:
     def build_decision(self, reachable: PeerSet, incarnations: Incarnations) -> Decision:
         assert self._plan is not None
         is_bootstrap = self._epoch.height == BOOTSTRAP_HEIGHT
+        released = release_batches(self._epoch.ledger)
+        abort = Abort(RECOVERY_REASON, AbortCause.RECOVERY, released=released)
         return Decision(
             *self._epoch.position,
-            Bootstrap() if is_bootstrap else Abort(RECOVERY_REASON, AbortCause.RECOVERY),
+            Bootstrap() if is_bootstrap else abort,
             reachable,
             removals=self._plan.removals,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),

@@ -6,13 +6,12 @@ counts as wiped, moved servers do too.
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
-from tallynet.formatting import format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.placement.margins import find_required_servers, has_most_holders
-from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Checkpoint, Final
 
-# Of decisions. Partial links that last cost about one abort in this many rounds.
+# Of decisions. Partial links that last cost about one checkpoint in this many rounds.
 MAX_LOOKBACK_COUNT = 64
 
 
@@ -24,11 +23,7 @@ class ReturnedServers:
         self._history = history
         self._epoch = history.epoch
         self._start_time = self._clock.now
-        self._abort_counts: dict[PeerSet, int] = {}  # by value of `peers`
-
-    @property
-    def abort_reason(self) -> str:
-        return f"servers have returned from an outage or lost disks: {format_peers(self.peers)}"
+        self._renewal_counts: dict[PeerSet, int] = {}  # by value of `peers`
 
     @property
     def is_renewal_due(self) -> bool:
@@ -43,20 +38,21 @@ class ReturnedServers:
         self.peers = returned if is_complete else self.peers | returned
 
     def _compute_delay(self) -> float:
-        """The delay doubles with each earlier abort for the same servers that has not helped."""
-        if (count := self._abort_counts.get(self.peers)) is None:
-            count = self._abort_counts[self.peers] = self._count_futile_aborts()
-        if self._epoch.attempt > 1 and self.peers <= self._epoch.layout.absent:
+        """The delay doubles with each earlier renewal of the same servers that has not helped."""
+        if (count := self._renewal_counts.get(self.peers)) is None:
+            count = self._renewal_counts[self.peers] = self._count_futile_renewals()
+        is_aborted = self._epoch.attempt > 1 and self._epoch.height == self._epoch.attempt_height
+        if is_aborted and self.peers <= self._epoch.layout.absent:
             count += 1  # the last abort may have excluded them for their partial links
         return self._timing.renewal_backoff_seconds * 2.0 ** (count - 1) if count else 0
 
-    def _count_futile_aborts(self) -> int:
-        """Count the aborts for these servers since a `Final` last listed them all as reachable."""
+    def _count_futile_renewals(self) -> int:
+        """Count these servers' renewals since a `Final` last listed them all as reachable."""
         count, height = 0, self._epoch.height
         for earlier in reversed(range(max(BOOTSTRAP_HEIGHT, height - MAX_LOOKBACK_COUNT), height)):
             decision = self._history.get_decision(earlier)
-            if isinstance(decision.outcome, Abort):
+            if isinstance(decision.outcome, Checkpoint):
                 count += decision.outcome.returned_servers == self.peers
-            elif self.peers <= decision.reachable:
+            elif isinstance(decision.outcome, Final) and self.peers <= decision.reachable:
                 break
         return count

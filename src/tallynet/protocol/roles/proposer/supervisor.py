@@ -18,8 +18,9 @@ from tallynet.protocol.messages.reports import (
     ClosingStage,
 )
 from tallynet.protocol.placement.subsets import Subset
+from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import combine_checksums
-from tallynet.protocol.records.decision import Abort, AbortCause, Final
+from tallynet.protocol.records.decision import Abort, AbortCause, Checkpoint, Final
 from tallynet.protocol.records.progress import (
     Progress,
     describe_missing_quorum,
@@ -40,7 +41,7 @@ from tallynet.tally.vector import compute_vector_digest
 
 
 class Phase(enum.IntEnum):
-    """An attempt only moves forward, and may skip phases."""
+    """A height only moves forward, and may skip phases. A checkpoint freezes the phase."""
 
     IDLE = 0
     VOTING = 1
@@ -87,6 +88,8 @@ class Supervisor:
         self._retries = detector.create_retries()
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
         self._phase = Phase.IDLE
+        self._checkpoint_time = math.inf  # since when the cells are closing for one
+        self._early_close_time = math.inf  # since when a cell is closed without enough votes
         self._start_times = dict.fromkeys(Phase, math.inf)
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
@@ -99,7 +102,13 @@ class Supervisor:
 
     @property
     def admitted(self) -> PeerSet:
-        return self._report.admitted
+        """The listed voters, removed ones included, and those that the cells have admitted."""
+        return self._epoch.ledger.voters | self._report.admitted
+
+    @property
+    def vote_count(self) -> int:
+        """A removed voter counts for no quorum and no target."""
+        return len(self.admitted & self._epoch.registry.indices)
 
     @property
     def unreachable(self) -> PeerSet:
@@ -125,6 +134,19 @@ class Supervisor:
     @property
     def is_closing(self) -> bool:
         return self._phase >= Phase.DRAINING
+
+    @property
+    def is_checkpointing(self) -> bool:
+        return self._checkpoint_time < math.inf
+
+    @property
+    def delays_votes(self) -> bool:
+        """Whether a checkpoint has just begun, so that votes wait for its decision."""
+        return (
+            self._checkpoint_time
+            <= self._clock.now
+            < self._checkpoint_time + self._timing.retry_delay_seconds
+        )
 
     @property
     def quorum_time(self) -> float | None:
@@ -183,10 +205,19 @@ class Supervisor:
         self._report = merge_reports(self._epoch.layout, self._report, report)
         self.blocked_leaders.add_report(report)
         self.store_quorum_time(report.quorum_time)
-        if len(self._report.closed_set_checksums) == len(self._cells):
-            self._enter_phase(Phase.TALLYING)
-        elif report.is_voting:
+        if report.is_voting or report.closed_set_checksums:
             self._enter_phase(Phase.VOTING)
+        if report.is_checkpoint:
+            self._adopt_checkpoint()
+        if not self._find_open_cells():
+            self._handle_last_close()
+
+    def begin_checkpoint(self) -> None:
+        """Close all cells, unless they are closed for the tally already."""
+        if self._phase < Phase.TALLYING:
+            self._enter_phase(Phase.VOTING)
+            self._checkpoint_time = min(self._checkpoint_time, self._clock.now)
+            self._clock.schedule_check(self._clock.now)
 
     def store_quorum_time(self, time: float | None) -> None:
         """Note what a proposer has announced, since this peer may succeed it or inform the next."""
@@ -205,10 +236,24 @@ class Supervisor:
         if not self.is_voting:
             return
         if self._needs_intermittent_peers:
-            self._estimator.record_vote_count(len(self.admitted), self._clock.read_unix_time())
+            self._estimator.record_vote_count(self.vote_count, self._clock.read_unix_time())
         self._check_closing()
+        self._check_early_close()
         self._send_close_requests()
         self._demand_tally()
+
+    def build_checkpoint(self, returned_servers: PeerSet) -> Checkpoint | None:
+        """Return the outcome, once all cells have closed for it."""
+        if not self.is_checkpointing or self._find_open_cells():
+            return None
+        report, start_time = self._report, self._start_times[Phase.AWAITING_STRAGGLERS]
+        checksums = dict(sorted(report.closed_set_checksums.items()))
+        seconds = self._epoch.earlier_straggler_seconds + max(0.0, self._clock.now - start_time)
+        return Checkpoint(
+            Batch(self._epoch.height, report.admitted, checksums),
+            returned_servers=returned_servers,
+            straggler_age_ms=round(1000 * seconds),
+        )
 
     def build_final(self) -> tuple[Final, bytes] | None:
         """Return the outcome and the encoded labels, once they cover exactly the closed sets."""
@@ -290,16 +335,49 @@ class Supervisor:
         suspicions = self._shared if is_settled else NO_PEERS
         self._height_state.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
 
+    def _handle_last_close(self) -> None:
+        """Cells that have closed for a checkpoint may have turned voters away."""
+        if self._epoch.registry.indices <= self.admitted:
+            self._checkpoint_time = math.inf
+        if not self.is_checkpointing and self._check_votes():
+            self._enter_phase(Phase.TALLYING)
+        else:
+            self._adopt_checkpoint()
+
+    def _check_early_close(self) -> None:
+        """Finish a checkpoint that its proposer and its cells' leaders have all forgotten.
+
+        After a takeover, the reports can lack votes for a while, so this waits.
+        """
+        if self.has_enough_votes or not self._report.closed_set_checksums:
+            return
+        cells = PeerSet.from_indices(self._report.closed_set_checksums)
+        if Subset.from_cells(self._epoch.layout, cells).build_set() <= self.admitted:
+            return
+        self._early_close_time = min(self._early_close_time, self._clock.now)
+        if self._clock.check_deadline(self._early_close_time + self._timing.abort_timeout_seconds):
+            self._adopt_checkpoint()
+
+    def _adopt_checkpoint(self) -> None:
+        if not self.is_checkpointing and self._phase < Phase.TALLYING:
+            self._outbox.count_mark(Mark.CHECKPOINT_ADOPTED)
+            self.begin_checkpoint()
+
+    def _check_votes(self) -> bool:
+        """Return whether the round has its quorum, and its target is met or has timed out."""
+        if self._find_shortfall():
+            return False
+        self._enter_phase(Phase.AWAITING_TARGET)
+        return self.has_enough_votes or self._target.check_target(self.vote_count)
+
     def _check_closing(self) -> None:
-        if self._phase >= Phase.FORCED or self._find_shortfall():
+        if self._phase >= Phase.FORCED or self.is_checkpointing or not self._check_votes():
             return
         report = self._report
-        self._enter_phase(Phase.AWAITING_TARGET)
-        if not (self.has_enough_votes or self._target.check_target(report)):
-            return
         is_waiting = report.waiting_cells or report.cells != self._router.all_cells
         self._enter_phase(Phase.AWAITING_STRAGGLERS if is_waiting else Phase.DRAINING)
         start_time = self._start_times[Phase.AWAITING_STRAGGLERS]
+        start_time -= self._epoch.earlier_straggler_seconds
         # During an overload, a voter notices a broken connection that much later.
         start_time += self._detector.delays.compute_detection_delay()
         if self._clock.check_deadline(start_time + self._settings.straggler_timeout_seconds):
@@ -322,8 +400,10 @@ class Supervisor:
         if has_progress_changed:
             self._progress, self._progress_time = progress, self._clock.now
         router, stage = self._router, _STAGES.get(self._phase, ClosingStage.OPEN)
+        if self.is_checkpointing:
+            stage = ClosingStage.CHECKPOINT
         level, cells = router.top_level - 1, NO_PEERS
-        if is_delayed or self.is_closing:
+        if is_delayed or stage is not ClosingStage.OPEN:
             cells = router.all_cells if is_delayed else self._find_open_cells()
         for group, _ in router.split_cells(level, router.all_cells):
             if (recipient := router.select_server(level, group)) is None:
@@ -355,10 +435,12 @@ class Supervisor:
             reason = abort.reason
         elif self._phase is Phase.TALLYING:
             reason = "the votes are being tallied and the result decided"
+        elif self.is_checkpointing:
+            reason = f"cells that are closing for a checkpoint: {len(self._find_open_cells())}"
         elif self.is_closing:
             reason = f"cells that are still closing: {len(self._find_open_cells())}"
         elif self._phase is Phase.AWAITING_TARGET:
-            reason = self._target.describe_shortfall(self.admitted)
+            reason = self._target.describe_shortfall(self.vote_count)
         elif shortfall := self._find_shortfall():
             reason = shortfall
         elif missing := self.reachable - self.admitted:
@@ -367,7 +449,7 @@ class Supervisor:
             reason = f"cells that still expect a vote: {len(self._report.waiting_cells)}"
         times = self._estimator.estimated_time, self._target.quorum_time
         return Progress(
-            len(self.admitted),
+            self.vote_count,
             self._vote_quorum,
             reachable_count,
             reason,

@@ -1,4 +1,4 @@
-"""Gets this peer's vote admitted to one attempt.
+"""Gets this peer's vote admitted at one height, unless the round's ledger lists it.
 
 A process that started during the round may have an old or empty disk, and so have forgotten a
 vector that was acknowledged. It uploads only once its cell's leader has found its slot free.
@@ -14,7 +14,6 @@ from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.chain.saved_vote import (
     SavedVote,
-    find_admitted_attempt,
     read_saved_vote,
 )
 from tallynet.protocol.chain.vote_slices import decode_vote
@@ -35,6 +34,7 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id, is_id_of_vote
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
@@ -57,6 +57,7 @@ class Voter:
         codec: VectorCodec,
         uploader: Uploader,
         freshness: Freshness,
+        listed_vote: ListedVote,
         get_measured_uplink: Callable[[], int],
     ) -> None:
         self._clock = environment.clock
@@ -71,9 +72,11 @@ class Voter:
         self._codec = codec
         self._uploader = uploader
         self._freshness = freshness
+        self._listed_vote = listed_vote
+        self.is_listed = self._index in epoch.ledger.voters
         self._get_measured_uplink = get_measured_uplink
         self._retries = detector.create_retries()
-        self._is_answered = False
+        self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
         self._is_exclusive = False  # whether no other vector than the admitted one can be counted
         self._is_slot_free = False  # according to the cell's leader
@@ -89,8 +92,10 @@ class Voter:
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = saved = read_saved_vote(disk, epoch.round_number)
-        if saved is not None and saved.height != epoch.height:
-            admitted_id = disk.read_row(Key(Table.ADMISSION, saved.height))
+        if saved is not None and not self.is_listed:
+            heights = reversed(range(saved.height, epoch.height))
+            rows = (disk.read_row(Key(Table.ADMISSION, height)) for height in heights)
+            admitted_id = next(filter(None, rows), None)
             if admitted_id is not None and not is_id_of_vote(admitted_id, saved.digest):
                 self._saved = None  # it was displaced, and so may have been refused
         # A vote of this height was sent before a restart. The leader asks if fragments are missing.
@@ -105,7 +110,7 @@ class Voter:
 
     @property
     def state(self) -> Literal["none", "pending", "admitted"]:
-        if self.admitted_id is not None:
+        if self.is_listed or self.admitted_id is not None:
             return "admitted"
         return "none" if self._saved is None else "pending"
 
@@ -113,6 +118,8 @@ class Voter:
         self._codec.prepare_slices(self._cell.slice_count)
 
     def submit_vote(self, vote: Vote) -> VoteResult:
+        if self.is_listed:
+            return self._check_listed_vote(vote)
         is_admitted = is_id_of_vote(self.admitted_id, vote.digest)
         if self._saved is None:
             if (refusal := self._find_refusal(vote.digest)) is not None:
@@ -132,6 +139,17 @@ class Voter:
             return VoteResult(self._classify_other_vector())
         return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
 
+    def _check_listed_vote(self, vote: Vote) -> VoteResult:
+        state = self._listed_vote.compare_vote(self._epoch.round_number, vote.digest)
+        if state is VoteState.ALREADY_VOTED:
+            return VoteResult(state)
+        if state is VoteState.ACKNOWLEDGED:
+            if self._saved is None or self._saved.digest != vote.digest:
+                self._save_vote(vote)  # only a saved vote is resubmitted after an abort
+            if self._synced_digest == vote.digest:
+                return VoteResult(state, self._epoch.attempt)
+        return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
+
     @property
     def _is_admission_confirmed(self) -> bool:
         """A row of an earlier process does not say whether another vector can be counted."""
@@ -140,14 +158,14 @@ class Voter:
     @property
     def _is_fresh(self) -> bool:
         """Whether this process has sent every vector that this peer has sent in the round."""
-        status = self._freshness.get_acceptor_status(self._epoch.aborted_heights.start)
+        status = self._freshness.get_acceptor_status(self._epoch.round_height)
         return status is AcceptorStatus.FRESH
 
     def _may_upload(self, digest: bytes) -> bool:
         return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(digest))
 
     def _find_earlier_attempt(self, digest: bytes) -> int:
-        return find_admitted_attempt(self._disk, self._epoch.aborted_heights, digest)
+        return self._listed_vote.find_admitted_attempt(self._epoch.aborted_heights, digest)
 
     def _find_refusal(self, digest: bytes) -> VoteState | None:
         """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
@@ -224,10 +242,10 @@ class Voter:
 
     def check_timeouts(self) -> None:
         """Must be called only once the peer has caught up."""
-        if self._saved is None:
+        if self._saved is None or self.is_listed:
             return
         height = self._epoch.height
-        if self._saved.height != height:  # the attempt that it was sent to is aborted
+        if self._saved.height != height:  # that height has ended without listing it
             digest = self._saved.digest
             if (
                 vector := decode_vote(self._codec, self._saved.slices, get_vote_id(digest))

@@ -135,7 +135,7 @@ class Disperser:
 
     @cached_property
     def _expected_voters(self) -> set[int]:
-        index, reachable = self._index, self._epoch.layout.reachable
+        index, reachable = self._index, self._epoch.layout.reachable - self._epoch.ledger.voters
         voters = (v for v in (index, *self.delegates) if self.delegates.get(v, v) == index)
         return {voter for voter in voters if voter in reachable}
 

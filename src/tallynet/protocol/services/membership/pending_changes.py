@@ -43,7 +43,7 @@ class _Join(NamedTuple):
 
 
 class PendingChanges:
-    """The changes that were requested in one attempt. Each expires unless it is repeated.
+    """The changes that were requested at one height. Each expires unless it is repeated.
 
     The removals that an earlier decision has accepted need no request. A *forwarder* is a child of
     the proposer in the router's tree.
@@ -66,7 +66,8 @@ class PendingChanges:
         if history.keyring.accepted_removals and (
             environment.identity.index in epoch.layout.iterate_proposers(epoch.height)
         ):  # they wait for a slow round only once
-            self._accepted_time = self._clock.now if epoch.attempt == 1 else -math.inf
+            is_first = epoch.height == epoch.round_height
+            self._accepted_time = self._clock.now if is_first else -math.inf
         self._joins: dict[int, _Join] = {}
         self._batches: dict[int, list[RequestedBatch]] = {}  # by forwarder
         self._removal_expiries: dict[int, float] = {}  # by forwarder

@@ -31,6 +31,7 @@ def merge_reports(layout: Layout, old: CellReport, new: CellReport) -> CellRepor
         uplinks=old.uplinks | new.uplinks if new.uplinks else old.uplinks,
         is_answer=old.is_answer and new.is_answer,
         quorum_time=min(times, default=None),
+        is_checkpoint=old.is_checkpoint or new.is_checkpoint,
     )
 
 

@@ -107,7 +107,7 @@ class FragmentReconstruction:
 
     @property
     def _is_aborted(self) -> bool:
-        return self._epoch.height < self._store.current_height and not self._store.custody.is_final
+        return self._epoch.height < self._store.current_height and not self._store.custody.is_listed
 
     def add_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
@@ -252,7 +252,7 @@ class FragmentReconstruction:
     def _is_outbound_source(self, voter: int) -> bool:
         """Return whether only the peers to which `voter` has connected can fetch its vote."""
         is_outbound = voter != self._index and not self._epoch.registry.members[voter].is_dialable
-        return is_outbound and self._store.custody.is_final
+        return is_outbound and self._store.custody.is_listed
 
     def _list_queued_rebuilds(self) -> list[Rebuild]:
         """Return those above the budget. A failed rebuild keeps its share until it expires."""

@@ -32,7 +32,6 @@ from tallynet.protocol.records.cell_log import (
     compute_closed_set_checksum,
     is_id_of_vote,
 )
-from tallynet.protocol.records.decision import Final
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, Location, VoteKey
 from tallynet.protocol.services.tallying.vote_id_collector import VoteIdCollector
@@ -84,9 +83,9 @@ class VoteStore:
 
     @property
     def _is_retained(self) -> bool:
-        """Whether the round is final with this attempt, and its voters still store their votes."""
+        """Whether a ledger lists this height's votes, and their voters still store them."""
         first_round = self._history.first_retained_round
-        return self.custody.is_final and self.epoch.round_number >= first_round
+        return self.custody.is_listed and self.epoch.round_number >= first_round
 
     @property
     def fragments(self) -> Mapping[VoteKey, Mapping[int, Location]]:
@@ -217,17 +216,29 @@ class VoteStore:
         return silent_sources is not None and self._fetches[cell.index].failure_count > 1
 
     def report_loss(self, cell: Cell, silent_sources: PeerSet, voter: int | None = None) -> None:
-        """Report the vote of `voter`, or else the closed set, unless the attempt has ended.
+        """Report the vote of `voter`, or else the closed set, if the open round's tally needs it.
 
         The proposer aborts if the reports continue, and its polls reach none of `silent_sources`.
         Repeat the call on every tick while the loss lasts: one search can outlast a report.
         """
-        height = self.epoch.height
-        if self._history.height == height and self._clock.now >= self._report_time:
+        height, current, index = (
+            self.epoch.height,
+            self._history.epoch,
+            self._environment.identity.index,
+        )
+        is_needed = height == current.height or any(
+            batch.height == height and cell.index in batch.closed_set_checksums
+            for batch in current.ledger.batches
+        )
+        route = cell if height == current.height else current.layout.get_cell(index)
+        if is_needed and route is not None and self._clock.now >= self._report_time:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
             self._outbox.count_mark(Mark.CLOSED_SET_LOST if voter is None else Mark.VOTE_LOST)
-            report = InputLost(height, 0, cell.index, voter, silent_sources)
-            self._outbox.send_message(self._environment.identity.index, report)
+            subject = None if height == current.height else (height, cell.index)
+            report = InputLost(
+                current.height, 0, route.index, voter, silent_sources, batch_cell=subject
+            )
+            self._outbox.send_message(index, report)
 
     def request_successors(self, silent_executors: PeerSet) -> None:
         """Ask for a decision without `silent_executors`, so that other servers may fetch votes.
@@ -235,7 +246,11 @@ class VoteStore:
         Repeat the call on every tick, like that of `report_loss`.
         """
         index, epoch = self._environment.identity.index, self._history.epoch
-        is_needed = self.custody.is_final and silent_executors & epoch.layout.reachable
+        is_needed = (
+            self.custody.is_listed
+            and self.epoch.round_number < epoch.round_number
+            and silent_executors & epoch.layout.reachable
+        )
         cell = epoch.layout.get_cell(index)
         if is_needed and cell is not None and self._clock.now >= self._report_time:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
@@ -256,7 +271,7 @@ class VoteStore:
     def iterate_repairers(self, cell: Cell) -> Iterator[int]:
         """Yield the peers that can have fragments of `cell` from background repair."""
         current = self._history.epoch
-        if self.epoch.round_number < current.round_number:
+        if self.custody.is_listed:
             if (key := (cell.index, current.height)) != self._repairers[0]:
                 peers = iterate_past_repairers(current.layout, self.epoch.height, cell)
                 self._repairers = (key, list(peers))
@@ -294,7 +309,7 @@ class VoteStore:
         fragments = [Fragment(voter, vote_id, *item) for item in stored.items()]
         if sum(map(len, stored.values())) > MAX_REDUNDANT_REPLY_BYTES:
             fragments = sorted(fragments)[: self.get_voter_cell(voter).slice_count]
-        is_own = voter == self._environment.identity.index and self.custody.is_final
+        is_own = voter == self._environment.identity.index and self.custody.is_listed
         saved = read_saved_vote(self._disk, self.epoch.round_number) if is_own else None
         has_vote = saved is not None and is_id_of_vote(vote_id, saved.digest)
         heights = (self._history.height, self.epoch.height)
@@ -316,7 +331,8 @@ class VoteStore:
 
     def _rebuild_closed_set(self, cell_index: int) -> None:
         if cell_index not in self._collectors:
-            _, final = self._history.get_final(self.epoch.round_number)
+            batch = self.custody.read_batch()
+            assert batch is not None
             self._collectors[cell_index] = VoteIdCollector(
                 self._environment,
                 self._detector,
@@ -324,8 +340,8 @@ class VoteStore:
                 self._connections,
                 self.epoch.height,
                 cell_index,
-                final.participants & self.epoch.layout.cells[cell_index].voters,
-                final.closed_set_checksums[cell_index],
+                batch.voters & self.epoch.layout.cells[cell_index].voters,
+                batch.closed_set_checksums[cell_index],
                 self._collected_ids.setdefault((self.epoch.height, cell_index), {}),
             )
         collector = self._collectors[cell_index]
@@ -357,9 +373,9 @@ class VoteStore:
         )
 
     def _iterate_closed_set_sources(self, cell: Cell) -> Iterator[int]:
-        """Once the round is final, thousands of phones must not precede its repairers."""
+        """Once the cell is listed, thousands of phones must not precede its repairers."""
         leaders = cell.iterate_leaders(self.epoch.height)
-        if self.custody.is_final:
+        if self.custody.is_listed:
             current = self._history.epoch
             servers = current.layout.placement.servers
             sources = servers | (cell.rule.members & current.registry.indices)
@@ -375,15 +391,12 @@ class VoteStore:
         return None
 
     def _contradicts_decision(self, cell_index: int, closed_set: Admissions) -> bool:
-        if self.epoch.height == self._history.height:
+        if (batch := self.custody.read_batch()) is None:
             return False
-        outcome = self._history.get_decision(self.epoch.height).outcome
-        if not isinstance(outcome, Final):
-            return False
-        if outcome.closed_set_checksums[cell_index] == compute_closed_set_checksum(closed_set):
+        if batch.closed_set_checksums[cell_index] == compute_closed_set_checksum(closed_set):
             return False
         # The ids of removed voters are erased when their round expires, which voids the checksum.
-        counted = outcome.participants & self.epoch.layout.cells[cell_index].voters
+        counted = batch.voters & self.epoch.layout.cells[cell_index].voters
         registered = counted & self._history.epoch.registry.indices
         is_expired = self.epoch.round_number < self._history.first_retained_round
         voters = PeerSet.from_indices(closed_set)
