@@ -43,6 +43,10 @@ a higher count. The status *copied* is deleted from the quorum rule, the freshne
 The first plan was to drop the host record altogether. It stays because it is the only evidence of a volume's rollback, and the only proof
 for 2 of 3 peers. Three witnesses remain of four, and one rule covers all their counts.
 
+Checked on three real peers: a Btrfs snapshot, a copy of format 6, a directory that had run in an overlay's lower layer, and an XFS image that was
+rolled back on the same host count as restored. An upgrade in place, and a remount of Btrfs or an overlay with `chown -R` in a new container, do not. 2 of 3 peers
+continue after `/dev/shm` is emptied, and after a remount.
+
 ## Cost
 
 - A rename and an `fstat` in each commit, for one record fewer; outbound-only acceptors now write theirs to `/var/tmp`.

@@ -21,6 +21,7 @@ from tests.cluster.support import run_command
 from tests.runtime.databases import write_batch
 from tests.runtime.support import run_async
 
+BACKUP_COMMAND = (sys.executable, "-m", "tallynet", "peer", "backup")
 KEYS = [Key(Table.ACCEPTOR, number) for number in range(8)]
 VALUE_WORD_COUNT = 25_000  # the WAL is folded into the main file after every third commit
 
@@ -62,8 +63,7 @@ async def test_backup_during_commits_and_checkpoints_is_one_whole_recent_commit(
     output_path = tmp_path / "backup"
     with open_peer(peer_path) as storage:
         await write_version(storage, 1)
-        command = (sys.executable, "-m", "tallynet", "peer", "backup", peer_path, output_path)
-        process = await asyncio.create_subprocess_exec(*command)
+        process = await asyncio.create_subprocess_exec(*BACKUP_COMMAND, peer_path, output_path)
         first_version = 1
         for version in itertools.count(2):
             if process.returncode is not None:
@@ -78,6 +78,19 @@ async def test_backup_during_commits_and_checkpoints_is_one_whole_recent_commit(
         assert backup.commit_count >= first_version
         assert set(map(backup.read_row, KEYS)) == {encode_version(backup.commit_count)}
     assert not list(output_path.glob("state/damaged-*"))
+
+
+@run_async
+async def test_backup_has_a_commit_that_is_only_in_the_wal(peer_path, tmp_path):
+    with open_peer(peer_path) as storage:
+        await write_version(storage, 1)
+        assert (peer_path / "state/peer.sqlite").stat().st_size < len(encode_version(1))
+        process = await asyncio.create_subprocess_exec(
+            *BACKUP_COMMAND, peer_path, tmp_path / "backup"
+        )
+        assert await process.wait() == 0
+    with open_peer(tmp_path / "backup") as backup:
+        assert set(map(backup.read_row, KEYS)) == {encode_version(1)}
 
 
 def test_backup_of_a_peer_that_has_never_run_counts_as_wiped(peer_path, tmp_path):

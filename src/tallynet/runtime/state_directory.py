@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import os
-import sqlite3
 from pathlib import Path
 
 from tallynet.protocol.interface import WriteBatch
@@ -14,12 +13,10 @@ from tallynet.runtime.database import (
     Owner,
     StorageUnavailableError,
     build_database_image,
-    connect_database,
     translate_errors,
 )
 from tallynet.runtime.files import (
     PRIVATE_DIRECTORY_MODE,
-    stage_directory,
     sync_directory,
     write_new_file,
 )
@@ -62,21 +59,6 @@ def open_storage(state_path: Path, owner: Owner, commit_count: int = 0) -> Stora
         except DatabaseDamagedError as error:
             _repair_database(state_path, owner, commit_count, str(error))
         return Storage(path, owner, commit_count)
-
-
-def archive_database(state_path: Path) -> None:
-    """Copy the database to a new directory damaged-N.
-
-    SQLite makes the copy, since closing another descriptor of the file would release its locks.
-    """
-    path = state_path / DATABASE_NAME
-    with translate_errors(path), stage_directory(_find_archive_path(state_path)) as staging_path:
-        write_new_file(staging_path / DATABASE_NAME, b"")
-        with (
-            contextlib.closing(connect_database(path, is_writable=False)) as source,
-            contextlib.closing(sqlite3.connect(staging_path / DATABASE_NAME)) as target,
-        ):
-            source.backup(target)
 
 
 def reset_database(state_path: Path, owner: Owner, reason: str) -> None:
