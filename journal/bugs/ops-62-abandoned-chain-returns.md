@@ -22,7 +22,9 @@ woke and reported `isolated`. The old server's next disk fetched their chain, an
 
 ## Cost, and what is open
 
-A wiped server that reaches no other server fetches from a phone only after their timeouts. It can then still get an abandoned chain:
+Since [trust-1](trust-1-one-phone-forges-a-round.md), a server fetches from an intermittent phone only during a recovery. The rest holds for always-on phones.
+
+A wiped server that reaches no other server fetches from such a phone only after their timeouts. It can then still get an abandoned chain:
 phones may have the last copy, and it sees the same in both cases. It reports the conflict once the other servers answer. Only discarding
 its database by itself would end that without the operator. That was not built: a server would delete data on the word of another chain.
 

@@ -20,6 +20,9 @@ Encoded bytes, with the slice sizes of real votes in 48 slices:
 16 bytes are within a company's budget. The whole digest doubles the cost of 20 bytes, and stops no further attacker. Most log entries travel
 as references, without their ids.
 
+In the third round of a simulated `live_fleet_control` with 1,000 peers, one run each, the mean upload rose from 1.58 V to 1.60 V, and that of the worst
+peer, a cell leader, from 13.4 V to 14.1 V. Its increase is in the entries that it sends in full.
+
 ## Stored ids
 
 | option | verdict |

@@ -10,7 +10,9 @@ from tallynet.protocol.authorization import RULES
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.frames import MESSAGE_TYPES
+from tallynet.protocol.messages.history import FreshnessRequest
 from tallynet.protocol.messages.links import Ping, PingPayload, Pong, TunnelFrame
+from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
     FragmentsRequest,
@@ -42,11 +44,9 @@ SERVERS = {"other_holder", "holder"}
 CELL = {"phone", "holder"}
 HOLDERS = {"holder"}
 TYPES_BY_ROLES = [
-    (
-        ENROLLED,
-        "Ping Pong Heartbeat Decided HistoryRequest HistoryPage LabelsRequest LabelsReply"
-        " JoinRequest",
-    ),
+    (ENROLLED, "Ping Pong HistoryRequest LabelsRequest LabelsReply JoinRequest"),
+    (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
+    (REGISTERED, "Decided HistoryPage"),
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
     (REGISTERED, "RouteRequest RouteReply TunnelFrame"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
@@ -56,7 +56,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest EvidenceReply"
         " SettlementRequest SettlementReply"
-        " StoreBlob BlobReceipt BlobRequest BlobReply"
+        " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
     (CELL, "AdmitRequest Upload"),
@@ -73,6 +73,10 @@ EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in nam
 VARIANTS = [
     (Ping, {"payload": PingPayload(1, b"")}, REGISTERED),
     (Pong, {"request_id": 1}, SERVERS),
+    (FreshnessRequest, {"level": 2}, SERVERS),
+    (FreshnessRequest, {"incarnations": ((0, 1),)}, SERVERS),
+    (FreshnessRequest, {"peers": PeerSet.from_indices([0])}, SERVERS),
+    (CellReport, {"level": 2}, SERVERS),
     (FragmentsReply, {"is_restored": True}, HOLDERS),
 ]
 
@@ -107,7 +111,8 @@ def build_message(message_type, epoch):
     values = {"height": epoch.height, "subject_height": epoch.height, "cell_index": 0, "node": 0}
     values |= {"round_number": epoch.round_number}
     values |= {"voter": voter, "fragments": [fragment]}
-    values |= {"state": ConfirmationState(PeerSet.from_indices([voter]))}
+    values |= {"decision_hash": epoch.previous_hash}
+    values |= {"reachable": NO_PEERS, "state": ConfirmationState(PeerSet.from_indices([voter]))}
     values |= {"edge": build_edge(epoch, 0), "cells": PeerSet.from_indices([0])}
     names = [field.name for field in fields(message_type) if field.required or field.name in values]
     return message_type(**{name: values.get(name) for name in names})

@@ -4,11 +4,13 @@ from collections import Counter
 
 import numpy as np
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.genesis import Settings
+from tallynet.protocol.genesis import Removal, Settings
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.records.decision import Abort, Checkpoint
+from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
@@ -100,6 +102,16 @@ def deliver_message(simulation, sender, destination, message):
         message = process.peer.tag_message(message)
     process.peer.handle_message(sender, message, process.clock.read_time())
     process.request_flush()
+
+
+def submit_recovery(simulation, peer, lost_peers=()):
+    """Give `peer` the operator's order once, and return what keeps it from taking effect."""
+    process = simulation.nodes[peer].process
+    removals = tuple(simulation.sign_change(Removal(index)) for index in lost_peers)
+    plan = RecoveryPlan(PeerSet.from_indices(lost_peers), removals, ())
+    obstacle = process.call_peer(process.peer.submit_recovery, plan)
+    process.request_flush()
+    return obstacle
 
 
 def list_running_peers(simulation):

@@ -16,6 +16,7 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    submit_recovery,
 )
 
 
@@ -211,14 +212,17 @@ def test_answer_of_another_wiped_server_does_not_make_a_phone_the_source():
         assert requests.read_decision(decision.height) == decision.encoded
 
 
-def test_wiped_server_fetches_the_chain_of_a_phone_if_no_server_answers():
+def test_wiped_server_fetches_the_chain_of_a_phone_only_in_a_recovery():
     simulation = start_three_servers_and_a_phone()
     simulation.stop_peers(range(3))
     simulation.wipe_peer(0)
     simulation.start_peers([0])
 
     simulation.scheduler.advance_time(30)
+    assert simulation.nodes[0].process.peer.last_decided_round == 0
 
+    assert "peer 3 has later decisions" in submit_recovery(simulation, 0, lost_peers=[1, 2])
+    simulation.scheduler.advance_time(5)
     assert simulation.nodes[0].process.peer.last_decided_round == 1
 
 

@@ -15,6 +15,7 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    submit_recovery,
 )
 from tests.simulation.test_damage import destroy_rows
 
@@ -97,7 +98,10 @@ def test_only_server_loads_a_decision_behind_the_gap_that_no_phone_has():
     simulation.scheduler.advance_time(3)  # for its fsync
     destroy_rows(simulation, 0, Key(Table.DECISION, 3))
 
-    start_peers(simulation, range(3))
+    simulation.start_peers(range(3))
+    simulation.scheduler.advance_time(10)
+    assert "has later decisions" in submit_recovery(simulation, 0)
+    simulation.wait_for_catch_up(range(3), TIMEOUT_SECONDS - 10)
 
     assert len(simulation.wait_for_round(12, TIMEOUT_SECONDS).counted) == 3
     assert run_round(simulation, range(3)).decision.round_number == 13

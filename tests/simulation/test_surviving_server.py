@@ -6,9 +6,10 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.messages.history import HistoryPage
 from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.scenario import build_member
-from tests.simulation.support import FIXED_RATES, run_round, start_network
+from tests.simulation.support import FIXED_RATES, run_round, start_network, submit_recovery
 from tests.simulation.test_carry_over import cut_links
 
 SERVERS, PHONE = range(32), 32
@@ -30,7 +31,13 @@ def lose_servers(survivor):
 @pytest.mark.parametrize("survivor", [3, 14, 25])
 def test_isolated_phone_finds_the_surviving_server_within_a_minute(survivor):
     simulation, process = lose_servers(survivor)
-    simulation.wait_until(lambda: process.peer.last_decided_round == 1, 60, "round 1")
+    simulation.scheduler.advance_time(55)
+    assert process.peer.last_decided_round == 0
+
+    obstacle = submit_recovery(simulation, survivor, sorted(set(SERVERS) - {survivor}))
+
+    assert f"peer {PHONE} has later" in obstacle
+    simulation.wait_until(lambda: process.peer.last_decided_round == 1, 5, "round 1")
 
 
 def test_recovery_waits_for_the_decisions_that_a_phone_has_announced():
@@ -72,3 +79,27 @@ def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
         simulation.scheduler.advance_time(1)
 
     assert f"peer {phone} has later decisions" in obstacle
+
+    simulation.hooks.on_send.remove(delay_pages)
+    for _ in range(20):
+        submit_recovery(simulation, 0, lost_servers)
+        simulation.scheduler.advance_time(1)
+        if process.peer.last_decided_round:
+            break
+    assert process.peer.last_decided_round == 1
+
+
+def test_recovery_asks_a_running_phone_after_one_that_has_vanished():
+    simulation = start_network([build_member(i, is_intermittent=i > 0) for i in range(4)])
+    run_round(simulation, range(4))
+    simulation.wipe_peer(0)
+    simulation.start_peers([0])
+    simulation.scheduler.advance_time(30)
+    peer = simulation.nodes[0].process.peer
+    first, _, last = peer._sources._phone_heights
+    simulation.cut_off_peers([first, last])
+    simulation.network.lost_types = {Heartbeat}  # so the running phone does not announce it again
+
+    while not peer.last_decided_round:
+        assert "has later decisions" in submit_recovery(simulation, 0)
+        simulation.scheduler.advance_time(0.5)

@@ -7,6 +7,7 @@ service; they meet through messages, which dispatcher.py passes to their handler
 - peer, client_requests, labelless_attempt, diagnosis, dispatcher, attempt, authorization:
   construction, the client's requests, dispatch, and who may send each message. Only the first two
   advance the clock.
+- phone_authorization: the messages and fields that an intermittent peer may use.
 - roles/: voter, holder, cell leader, proposer, and background maintenance.
 - services/: dispersal, tallying, routing and membership, which several roles use.
 - replication/: acceptors, ballots, freshness and takeover, for both logs.

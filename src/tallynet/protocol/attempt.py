@@ -88,6 +88,7 @@ from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.protocol.services.dispersal.vote_quota import VoteQuota
 from tallynet.protocol.services.membership.change_forwarder import ChangeForwarder
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
@@ -126,6 +127,7 @@ class Attempt:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._nonce = environment.identity.nonce
+        self._is_intermittent = environment.identity.certificate.is_intermittent
         self._timing = environment.identity.timing
         self._detector = detector
         self._disk = disk
@@ -159,6 +161,7 @@ class Attempt:
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
         self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, self._build_evidence)
         bases.remove_old_bases(epoch.height)
+        self._quota = VoteQuota(environment, cell.slice_count, store.fragments)
         self._disperser = Disperser(
             environment,
             detector,
@@ -271,7 +274,7 @@ class Attempt:
             AdmitRequest: self._handle_admit_request,
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
-            Upload: self._disperser.handle_upload,
+            Upload: self._handle_upload,
             UploadRequest: self._handle_upload_request,
             StoreFragments: self._handle_fragments,
             ReceiptRequest: self.holder.handle_receipt_request,
@@ -362,6 +365,8 @@ class Attempt:
             return
         self._is_decided = True
         self._clock.schedule_check(self._clock.now)
+        if self._is_intermittent:
+            return
         decided = Decided(self.epoch.height + 1, decision_hash, self.relay.tail_count)
         peers = [*self.relay.list_downstream_peers(), *self._disperser.voters]
         if self.cell_leader.is_leading:
@@ -515,7 +520,13 @@ class Attempt:
         for peer in dict.fromkeys(peers):
             self._outbox.open_connection(peer)
 
+    def _handle_upload(self, sender: int, upload: Upload) -> None:
+        if self._quota.reserve_vote(sender, upload.vote_id):
+            self._disperser.handle_upload(sender, upload)
+
     def _handle_fragments(self, sender: int, message: StoreFragments) -> None:
+        fragments = list(filter(self._quota.reserve_fragment, message.fragments))
+        message = StoreFragments(message.height, fragments)
         self.holder.handle_fragments(sender, message)
         self._disperser.record_fragments(message.fragments)
 
@@ -544,7 +555,8 @@ class Attempt:
     def _handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.quorum_time is not None and self.epoch.is_server(sender):
             self._proposer.supervisor.store_quorum_time(request.quorum_time)
-        self.cell_leader.handle_admit_request(sender, request)
+        if request.vote_id is None or self._quota.reserve_vote(sender, request.vote_id):
+            self.cell_leader.handle_admit_request(sender, request)
 
     def _set_absent_peers(self, leader: int, absent: PeerSet) -> None:
         self._absent = absent
@@ -593,7 +605,7 @@ class Attempt:
         self._router.check_address(message.level, PeerSet.from_indices([message.cell_index]))
         if message.level == self._router.top_level:
             self._proposer.supervisor.losses.add_report(message)
-        else:
+        elif not self._is_intermittent:  # no server takes its word for a loss
             self._report_forwarder.handle_loss(message)
 
     def _route_refusal(self, sender: int, refusal: RouteRefused) -> None:

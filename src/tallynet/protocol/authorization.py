@@ -3,6 +3,7 @@
 A peer without a role can submit its own vote, read results, announce that it is there, and relay
 the operator's signed orders. A role counts for each of its candidates, since no peer can tell which
 of them the others reach. So a rule depends only on the chain, never on the failure detector.
+A peer that is no acceptor must also satisfy the narrower rules of phone_authorization.py.
 """
 
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.chain.tally_plan import find_tally_plan
+from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
     blobs,
@@ -27,6 +29,7 @@ from tallynet.protocol.messages import (
     tallying,
 )
 from tallynet.protocol.messages.base import Message, TallyMessage
+from tallynet.protocol.phone_authorization import MAX_OWN_REQUEST_LEVEL, PHONE_RULES, Phone
 from tallynet.protocol.placement.layout import ROOT_NODE
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.keyring import Keyring
@@ -35,17 +38,27 @@ from tallynet.protocol.records.permission import TallyPermission
 
 class Authorizer:
     def __init__(
-        self, genesis: Genesis, index: int, chain: History, get_epoch: Callable[[int], Epoch]
+        self,
+        genesis: Genesis,
+        index: int,
+        chain: History,
+        trust: Trust,
+        get_epoch: Callable[[int], Epoch],
     ) -> None:
         self.index = index
         self.settings = genesis.settings
         self.chain = chain
+        self.trust = trust
         self._get_epoch = get_epoch
         self._is_signed = lru_cache(maxsize=8)(Keyring.is_authorized)
 
     def is_authorized(self, sender: int, message: Message) -> bool:
         """A `TallyMessage` is judged at its subject height, and any other at this peer's height."""
         epoch = self.chain.epoch
+        if not self.trust.is_acceptor(sender):
+            phone_rule = PHONE_RULES.get(type(message))
+            if phone_rule is None or not phone_rule(Phone(sender, epoch), message):
+                return False
         if isinstance(message, TallyMessage):
             is_known = BOOTSTRAP_HEIGHT < message.subject_height <= epoch.height
             if not is_known or sender not in epoch.registry.members:
@@ -83,6 +96,20 @@ class Sender:
 
     def is_server(self, _: Message) -> bool:
         return self._authorizer.chain.epoch.is_server(self.index)
+
+    def is_history_source(self, _: Message) -> bool:
+        return self._authorizer.trust.is_history_source(self.index)
+
+    def is_server_or_node_owner(self, message: monitoring.Heartbeat) -> bool:
+        """The handler uses only the height of an unregistered sender, or of another height."""
+        own_node = self._layout.get_node(self.index)
+        is_ignored = own_node is None or message.height != self._epoch.height
+        return is_ignored or message.node == own_node or self.is_server(message)
+
+    def is_server_or_starting_peer(self, message: history.FreshnessRequest) -> bool:
+        named = {*message.peers, *(peer for peer, _ in message.incarnations)}
+        is_own = named <= {self.index} and message.level <= MAX_OWN_REQUEST_LEVEL
+        return self.is_server(message) or (is_own and self.is_registered(message))
 
     def is_server_or_confirming_peer(
         self, message: history.ConfirmationRequest | history.ConfirmationReply
@@ -131,7 +158,8 @@ class Sender:
 
     def is_server_or_reporting_voter(self, message: reports.CellReport) -> bool:
         cell = self._layout.get_cell(self.index)
-        return self.is_server(message) or (cell is not None and [*message.cells] == [cell.index])
+        is_own = cell is not None and [*message.cells] == [cell.index]
+        return self.is_server(message) or (is_own and message.level <= MAX_OWN_REQUEST_LEVEL)
 
     def is_cell_holder_or_own_voter(self, message: dispersal.UploadRequest) -> bool:
         return self.is_cell_voter(message) if message.is_own else self.is_cell_holder(message)
@@ -218,15 +246,16 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     # Liveness, results, and the operator's orders.
     links.Ping: Sender.is_registered_if_measuring,
     links.Pong: Sender.is_server_if_measured,
-    monitoring.Heartbeat: Sender.is_enrolled,
+    monitoring.Heartbeat: Sender.is_server_or_node_owner,
     history.HistoryRequest: Sender.is_enrolled,
-    history.HistoryPage: Sender.is_enrolled,
-    history.Decided: Sender.is_enrolled,
+    history.HistoryPage: Sender.is_history_source,
+    history.Decided: Sender.is_history_source,
+    history.RecoveryNotice: Sender.is_server,
     history.LabelsRequest: Sender.is_enrolled,
     history.LabelsReply: Sender.is_enrolled,
     membership.JoinRequest: Sender.is_enrolled,
     membership.ChangeRequest: Sender.is_registered,
-    history.FreshnessRequest: Sender.is_registered,
+    history.FreshnessRequest: Sender.is_server_or_starting_peer,
     monitoring.AttendanceRequest: Sender.is_registered,
     membership.RemovalReply: Sender.is_server,
     monitoring.HeartbeatReply: Sender.is_server,

@@ -20,6 +20,7 @@ from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.chain.vote_erasure import erase_removed_voters
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.client_requests import ClientRequests
@@ -54,6 +55,7 @@ from tallynet.protocol.messages.history import (
     HistoryRequest,
     LabelsReply,
     LabelsRequest,
+    RecoveryNotice,
 )
 from tallynet.protocol.messages.links import Ping, Pong, RouteReply, RouteRequest, TunnelFrame
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
@@ -107,10 +109,12 @@ class Peer:
         origin: DiskOrigin = DiskOrigin.UNVERIFIED,
         *,
         compute_shared_secret: Callable[[bytes], bytes],
+        has_acceptor_certificate: Callable[[int], bool] = lambda _: False,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
 
         `compute_shared_secret` is the key agreement of this peer's private key with a public key.
+        `has_acceptor_certificate` tells whether a sender has shown one that is not intermittent.
         """
         self._random = random = Random(seed)
         identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
@@ -152,6 +156,7 @@ class Peer:
         discard_mixed_rows(disk, history)
         self._finality = Finality(environment, disk, history, self._freshness)
         contact_peers = PeerSet.from_indices(contacts)
+        self._trust = trust = Trust(environment, history, contact_peers, has_acceptor_certificate)
         self._conflicts = ChainConflicts(
             environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
         )
@@ -169,16 +174,17 @@ class Peer:
             is_tally_lost,
         )
         self._authorizer = Authorizer(
-            genesis, member.index, history, lambda h: self._height_states.get_store(h).epoch
+            genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
         )
         self._bases = UploadBases(genesis.settings)
         self._catch_up = CatchUp(
-            environment, detector, disk, random, history, self._labels, self._apply_decisions
+            environment, detector, disk, random, history, trust, self._labels, self._apply_decisions
         )
         self._sources = SourcePriority(
             environment,
             detector,
             history,
+            trust,
             self._freshness,
             contact_peers,
             self._catch_up.handle_higher_height,
@@ -213,6 +219,7 @@ class Peer:
             HistoryPage: self._verifier.guard_handler(
                 self._catch_up.handle_page, self._catch_up.list_claims
             ),
+            RecoveryNotice: trust.handle_recovery_notice,
             LabelsRequest: self._repair.handle_labels_request,
             LabelsReply: self._labels.handle_reply,
             CellLogRequest: self._repair.handle_log_request,
@@ -325,7 +332,7 @@ class Peer:
         is_waiting = is_voting or not self.is_ready or self._heartbeats.is_degraded
         if self._attempt is not None:
             self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
-        self._sources.check_timeouts()
+        self._sources.check_timeouts(is_fetching=self._catch_up.source is not None)
         self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
@@ -343,6 +350,7 @@ class Peer:
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""
         self._clock.advance_time(now)
+        self._trust.announce_recovery(plan.lost_peers)
         if (attempt := self._deciding_attempt) is None:
             return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them

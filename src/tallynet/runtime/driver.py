@@ -68,10 +68,11 @@ class Driver(PeerDriver):
             contacts=[contact.index for contact in directory.contacts],
             origin=storage.origin,
             compute_shared_secret=partial(compute_shared_secret, directory.private_key),
+            has_acceptor_certificate=lambda index: index in authenticator.certified_acceptors,
         )
         super().__init__(peer)
         self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))
-        authenticator = Authenticator(
+        authenticator: Authenticator = Authenticator(
             genesis,
             member,
             directory.private_key,

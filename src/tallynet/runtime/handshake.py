@@ -94,6 +94,8 @@ class Authenticator:
         """`read_removal(peer)` is called only for a peer in `get_membership().removed`."""
         self.member = member
         self.get_membership = get_membership
+        # The peers that have shown a valid certificate which is not intermittent.
+        self.certified_acceptors: set[int] = set()
         self._read_removal = read_removal
         self._report_duplicate_index = report_duplicate_index
         self._key_pair = KeyPair25519.from_private_bytes(private_key)  # costs a multiplication
@@ -154,7 +156,12 @@ class Authenticator:
             return f"both sides are peer {peer}"
         if peer in membership.removed:
             return self._read_removal(peer)
-        return EXCLUSION_REASONS["duplicate_index"] if self.check_revoked(peer, public_key) else ""
+        if self.check_revoked(peer, public_key):
+            return EXCLUSION_REASONS["duplicate_index"]
+        identity = request.identity
+        if member is None and isinstance(identity, Member) and not identity.is_intermittent:
+            self.certified_acceptors.add(peer)
+        return ""
 
     def build_refusal(self, refusal: str | Removal) -> Response:
         orders = self._get_keyring().orders if isinstance(refusal, Removal) else ()

@@ -57,6 +57,7 @@ class Environment:
     hooks: Hooks
     # The CPU clock for a peer's protocol code. Without one, that code takes no time.
     read_cpu_time: Callable[[int], float] | None = None
+    certified_acceptors: set[int] = field(default_factory=set)  # as their handshakes would show
 
 
 class Node:
@@ -71,6 +72,8 @@ class Node:
         self.host = host
         self.member = member
         self.index = member.index
+        if not member.is_intermittent:
+            environment.certified_acceptors.add(member.index)
         self.contacts = {contact.index: contact for contact in contacts}
         self.storage = Storage()
         self.storage.apply_batch(build_initial_batch())
@@ -148,6 +151,7 @@ class Process(PeerDriver):
                 contacts=list(self._contacts),
                 origin=self.origin,
                 compute_shared_secret=lambda _: bytes(32),  # simulated peers have no keys
+                has_acceptor_certificate=environment.certified_acceptors.__contains__,
             )
         )
         self._events: list[tuple[str, Any, Callable[[], object]]] = []

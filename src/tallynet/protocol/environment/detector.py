@@ -323,7 +323,7 @@ class FailureDetector:
         self._lagging.record_message(sender, message, self._has_labels)
         if type(message) is Pong and message.padding:
             self._path_checks.finish_check(sender)
-        if type(message) is Pong and message.overload_seconds:
+        if type(message) is Pong and message.overload_seconds and self._is_server(sender):
             self.delays.add_overload(sender, message.overload_seconds)
         if type(message) is not Ping:
             self.record_message(sender)

@@ -1,11 +1,15 @@
 """The `FreshnessRequest`s that wait at a forwarder, or at the proposer, for one proof."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.history import FreshnessReply, FreshnessRequest
+
+# A forwarder has one for each batch, and a starting peer one for each process.
+MAX_REQUESTS_PER_SENDER = 256
 
 
 @dataclass(slots=True)
@@ -26,6 +30,7 @@ class FreshnessRequests:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._requests: dict[tuple[int, int], _Request] = {}  # by (sender, nonce), oldest first
+        self._counts: Counter[int] = Counter()  # of `_requests`, by sender
 
     def __bool__(self) -> bool:
         return bool(self._requests)
@@ -38,6 +43,9 @@ class FreshnessRequests:
     def add_request(self, sender: int, message: FreshnessRequest) -> None:
         now, key = self._clock.now, (sender, message.nonce)
         if (request := self._requests.get(key)) is None:
+            if self._counts[sender] >= MAX_REQUESTS_PER_SENDER:
+                return
+            self._counts[sender] += 1
             self.last_number += 1
             request = self._requests[key] = _Request(self.last_number, now)
         request.expiry = now + self._timing.demand_lease_seconds
@@ -47,6 +55,7 @@ class FreshnessRequests:
     def discard_expired(self) -> None:
         now = self._clock.now
         self._requests = {key: item for key, item in self._requests.items() if now < item.expiry}
+        self._counts = Counter(sender for sender, _ in self._requests)
 
     def collect_peers(self, after_number: int) -> PeerSet:
         peers = NO_PEERS
@@ -73,6 +82,7 @@ class FreshnessRequests:
             if request.number > last_number:
                 break
             del self._requests[sender, nonce]
+            self._counts[sender] -= 1
             peers |= request.peers
             reply = FreshnessReply(height, undecided_height, nonce, tolerated, has_confirmations)
             self._outbox.send_message(sender, reply)

@@ -1,7 +1,7 @@
 """The cell leader admits the votes of its cell, and reports the cell's state to the proposer.
 
-Any voter of the cell can lead. The role starts when a peer is addressed as the leader, or for the
-first candidate at warm-up, and lasts while no earlier candidate is reachable.
+Any acceptor of the cell can lead. The role starts when a peer is addressed as the leader, or for
+the first candidate at warm-up, and lasts while no earlier candidate is reachable.
 """
 
 import dataclasses
@@ -376,6 +376,8 @@ class CellLeader:
         return self._unlisted - self._get_admitted_voters() - self._tracker.announced_voters
 
     def _take_role(self) -> None:
+        if self._index not in self._presence.acceptors:
+            return
         self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
         if not self._is_voting:
             self._voting_time = self._clock.now

@@ -8,6 +8,7 @@ from random import Random
 from tallynet.protocol.chain.fetched_decisions import FetchedDecisions
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import MAX_PAGE_BYTES, LabelStore
+from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.environment.change_verifier import Claim, list_claims
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -46,6 +47,7 @@ class CatchUp:
         disk: Disk,
         random: Random,
         history: History,
+        trust: Trust,
         labels: LabelStore,
         apply_decisions: Callable[[list[Decision]], None],
     ) -> None:
@@ -56,11 +58,13 @@ class CatchUp:
         self._detector = detector
         self._random = random
         self._history = history
+        self._trust = trust
         self._labels = labels
         self._apply_decisions = apply_decisions
         self._gossip_time = math.inf  # finite while this peer is waiting
         self._source: int | None = None
         self._source_height = 0
+        self._requested_sources: set[int] = set()  # only their pages are taken
         self._busy_source: int | None = None  # it has deferred the last request
         self._idle_time = -math.inf  # when this peer's uplink has sent the labels of its pages
         self._request_time = math.inf
@@ -82,6 +86,7 @@ class CatchUp:
         self._busy_source = None
         if self._source_height <= self._history.height:
             self._source, self._request_time = None, math.inf
+            self._requested_sources.clear()
 
     def handle_higher_height(self, sender: int, height: int, delay: float) -> None:
         """Fetch after `delay` seconds, unless the relay tree delivers the decision first."""
@@ -125,6 +130,8 @@ class CatchUp:
         return list_claims(keyring, decisions)
 
     def handle_page(self, sender: int, page: HistoryPage) -> None:
+        if sender not in self._requested_sources:
+            return
         fetched, received, height = self._fetched, page.decode_decisions(), self._history.height
         self._clock.schedule_check(self._clock.now)
         if not received and sender == self._source and page.height > height:
@@ -160,13 +167,14 @@ class CatchUp:
         source = self._source
         if source is None or not self._clock.check_deadline(self._request_time):
             return
-        if not self._detector.watch_peer(source):
+        if not (self._trust.is_history_source(source) and self._detector.watch_peer(source)):
             self._source, self._request_time = None, math.inf
         elif self._retries.should_transmit(next_height := self._fetched.next_height, source):
             last_final_round = self._history.last_final_round
             request = HistoryRequest(
                 self._history.height, next_height, last_final_round, get_proposal_hash()
             )
+            self._requested_sources.add(source)
             self._outbox.send_message(source, request)
 
     def _read_page(self, start_height: int) -> tuple[list[bytes], int]:

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
+from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -136,6 +137,8 @@ class ConfirmationExchange:
 
     def _get_reported_state(self) -> ConfirmationState:
         state = self._finality.state
+        if self._index not in self._acceptors:  # no server takes its word for a later phase
+            return ConfirmationState(PeerSet.from_indices([self._index]))
         return state if self._is_server(self._index) else state.restrict_to_peer(self._index)
 
     def _send_request(self, peer: int) -> None:

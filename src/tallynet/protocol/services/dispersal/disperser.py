@@ -176,6 +176,8 @@ class Disperser:
         self.check_timeouts()
 
     def handle_upload(self, sender: int, upload: Upload) -> None:
+        if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
+            return  # this bounds the queue; the leader asks for a vote that does not arrive
         if upload.base_id is None:
             self._handle_full_upload(sender, upload)
         else:
@@ -184,15 +186,19 @@ class Disperser:
     def _handle_full_upload(self, sender: int, upload: Upload) -> None:
         if len(upload.slices) != self._cell.slice_count:
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
+        slices = upload.slices
         if sender != self._index:
             # An admitted vote that no holder can count would cost the attempt.
             if (vector := decode_vote(self._codec, upload.slices, upload.vote_id)) is None:
                 self._outbox.count_mark(Mark.UPLOAD_REFUSED)
                 return
-            if has_low_bandwidth(self._epoch.registry.members[sender]):
+            member = self._epoch.registry.members[sender]
+            if member.is_intermittent:  # the parity of two encodings of one vector would not match
+                slices = self._codec.encode_slices(vector, self._cell.slice_count)
+            if has_low_bandwidth(member):
                 route = (sender, self._index)
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
-        self.disperse_vote(sender, upload.vote_id, upload.slices)
+        self.disperse_vote(sender, upload.vote_id, slices)
 
     def _handle_delta_upload(self, sender: int, upload: Upload) -> None:
         route, height = (sender, self._index), self._epoch.height
@@ -213,7 +219,7 @@ class Disperser:
         self._detector.adopt_suspicions(request.unreachable)
         # A fragment that may still be in transit is not sent again.
         delay = self._timing.pull_delay_seconds + self._detector.delays.find_max_delay(holders)
-        is_settled = not (dispersal.queued_count or dispersal in self._batch) and (
+        is_settled = not self._is_queued(dispersal) and (
             self._clock.now >= dispersal.sent_time + delay
         )
         for fragment_index, holder in request.placements.items():
@@ -237,6 +243,9 @@ class Disperser:
             self._repeat_lost_messages()
         if self._queue or self._replica_queue:
             self._send_fragments()
+
+    def _is_queued(self, dispersal: _Dispersal) -> bool:
+        return bool(dispersal.queued_count) or dispersal in self._batch
 
     def _record_voting(self) -> None:
         if self._burst_end_time == math.inf:

@@ -212,7 +212,8 @@ class Relay:
             self._pass_on_replies(current)
             self._clock.schedule_tick()
         elif request.ballot < current.ballot:
-            refusal = Reply(request.ballot, higher_ballot=current.ballot)
+            higher_ballot = current.ballot if self._index in self._acceptors else None
+            refusal = Reply(request.ballot, higher_ballot=higher_ballot)
             send_reply(
                 RelayReply(
                     self._height,
@@ -247,6 +248,8 @@ class Relay:
         broadcast = self._broadcasts.get(self._layout.get_parent_node(message.node))
         position = (message.reply.ballot, message.is_accept, message.poll_number)
         if broadcast is not None and position == broadcast.position:
+            if message.chunk_count > broadcast.chunks.tail_count:
+                return  # an endless transfer would defer every other proposer
             subtree = Subset.from_subtree(self._layout, message.node)
             message = message.convert_sets(subtree.unpack_set)
             broadcast.unreachable |= message.unreachable

@@ -63,7 +63,8 @@ class Router:
 
     def iterate_candidates(self, level: int, cell_index: int) -> Iterator[int]:
         if level == 0:
-            return self._layout.cells[cell_index].iterate_leaders(self._height)
+            leaders = self._layout.cells[cell_index].iterate_leaders(self._height)
+            return filter(self._layout.fleet_rule.members.__contains__, leaders)
         if level == self.top_level:
             return self._layout.iterate_proposers(self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))

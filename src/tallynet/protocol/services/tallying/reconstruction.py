@@ -280,7 +280,8 @@ class FragmentReconstruction:
         is_slow = is_current and not is_small and needs_delegate(member, cell)
         if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
-        itself = [] if voter in refusers else [voter]
+        # A single fragment cannot be checked, so none is taken from an intermittent voter.
+        itself = [] if voter in refusers or member.is_intermittent else [voter]
         if (member.is_dialable and not is_slow) or voter == self._index:
             yield from itself
         yield from holders
