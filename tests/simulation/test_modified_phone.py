@@ -99,7 +99,8 @@ def test_claim_of_a_later_phase_finalizes_no_round(state):
     admit_votes(simulation, PHONES[:4])
     simulation.stop_peers(PHONES)
     run_round(simulation, SERVERS)
-    deliver_message(simulation, PHONE, 0, ConfirmationRequest(peer._history.height, state))
+    request = peer.tag_message(ConfirmationRequest(peer._history.height, state))
+    deliver_message(simulation, PHONE, 0, request)
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     assert (peer.last_decided_round, peer.last_final_round) == (1, 0)
 
