@@ -334,7 +334,6 @@ async def test_dial_that_is_aborted_as_it_connects_releases_its_descriptor_once(
     assert sockets[0].fileno() == -1
 
 
-@pytest.mark.xfail(strict=True, reason="vote-260: a dial is deferred behind a half-open one")
 @run_async
 async def test_half_open_dial_does_not_block_the_dial_of_the_remote_peer():
     network = create_network(2)
@@ -347,3 +346,26 @@ async def test_half_open_dial_does_not_block_the_dial_of_the_remote_peer():
         second.transport.send_frame(0, b"vote")
         await wait_until(lambda: first.frames or second.failures)
     assert first.frames == [(1, b"vote")]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_REPAIR")
+@run_async
+async def test_dial_fails_if_the_remote_host_has_silently_dropped_its_connection():
+    tcp_repair = 19  # a socket in this mode closes without sending a packet
+    first = await start_endpoint(create_network(2), 0, handshake_timeout_seconds=3_600)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setblocking(False)
+        first.members[1] = replace(first.members[1], port=server.getsockname()[1])
+        first.transport.send_frame(1, b"vote")
+        accepted, _ = await asyncio.get_running_loop().sock_accept(server)
+        with accepted:
+            dial = first.transport._links[1].dial
+            await wait_until(
+                lambda: dial.is_connected and dial.read_transfer_state().delivered_bytes
+            )
+            try:
+                accepted.setsockopt(socket.IPPROTO_TCP, tcp_repair, 1)
+            except OSError:
+                pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")
+        await wait_until(lambda: first.failures)
+    assert not first.frames and 1 not in first.transport._links

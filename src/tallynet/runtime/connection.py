@@ -37,6 +37,7 @@ from tallynet.runtime.logs import log_warning
 from tallynet.runtime.sockets import (
     TcpState,
     count_kernel_bytes,
+    disable_keepalive,
     enable_keepalive,
     read_tcp_state,
     set_user_timeout,
@@ -210,6 +211,7 @@ class Connection(asyncio.Protocol):
         except WireError as error:
             self._reject_connection(error)
         else:
+            enable_keepalive(transport, self._owner.limits.response_delay_seconds)
             self._write_handshake_record(message)
 
     def data_received(self, data: bytes) -> None:
@@ -289,6 +291,8 @@ class Connection(asyncio.Protocol):
             self._owner.handle_exclusion(error.exclusion)
             raise
         self.remote_link_id = response.link_id
+        if not self._stream.is_closing():
+            disable_keepalive(self._stream)
         self._finish_handshake()
         self.send_frame(b"")
         self._mark_established()

@@ -13,6 +13,9 @@ class TransportLimits:
     # Also bounds a graceful close. A slow link queues each packet for up to 2 s, and an overloaded
     # machine adds more.
     handshake_timeout_seconds: float = 20.0
+    # A dial without a response may be half-open. After this long, TCP probes it, which the remote
+    # host then resets, and a dial of the remote peer no longer waits for it.
+    response_delay_seconds: int = 2
     # TCP_USER_TIMEOUT. Without it, a healed partition waits for TCP's exponential backoff.
     unacknowledged_timeout_seconds: float = 15.0
     # Added to it while this peer's own uplink is congested, and so drops retransmissions.

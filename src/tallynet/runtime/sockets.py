@@ -37,6 +37,10 @@ def enable_keepalive(stream: asyncio.BaseTransport, idle_seconds: int) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, idle_seconds)
 
 
+def disable_keepalive(stream: asyncio.BaseTransport) -> None:
+    stream.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+
+
 def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
     """Return the default state on other systems than Linux, and for a stream that is closing."""
     if sys.platform not in _LINUX_PLATFORMS or stream.is_closing():

@@ -2,7 +2,8 @@
 
 Both peers may dial at once. The lower index then defers its response, so that its own connection
 is established first, and the higher index abandons its dial, which has carried no frame yet. If
-packet reordering establishes both connections, each side keeps sending on its first one.
+that takes too long, or packets are reordered, both connections can be established. Each side then
+keeps sending on its first one.
 
 A second connection can also mean that the remote side has lost the first. The link id in the
 handshake distinguishes the two cases: a peer draws a new one whenever its connections fail.
@@ -240,6 +241,8 @@ class Transport:
         has_priority = self.authenticator.member.index < link.peer
         if has_priority and link.dial is not None and link.dial.is_connected:
             link.deferred.append(connection)
+            delay = self.limits.response_delay_seconds
+            asyncio.get_running_loop().call_later(delay, self._answer_deferred, link)
         else:
             link.answered.append(connection)
             connection.send_response(link.link_id)
@@ -472,6 +475,7 @@ class Transport:
         for connection in (*link.answered, *link.deferred):
             connection.abort()
             del self._inbound_handshakes[connection]
+        link.deferred.clear()
         del self._links[link.peer]
 
     def _close_link(self, link: _Link) -> None:
