@@ -45,6 +45,12 @@ def start_fleet(tmp_path, free_ports):
         stop_cluster(cluster)
 
 
+def wait_for_phones(network):
+    """Wait until the wiped server 0 knows that a phone has round 1, which it does not fetch yet."""
+    wait_until(lambda: "has later decisions" in network.clients[0].get_status().progress.reason)
+    assert network.clients[0].get_status().last_final_round == 0
+
+
 def test_running_majority_continues_once_the_operator_names_the_dead_servers(start_fleet):
     network = start_fleet(3, 7)
     network.stop_peers([1, 2])
@@ -75,8 +81,8 @@ def test_copy_of_one_identity_restarts_a_fleet_that_has_lost_every_server(start_
     assert "from a copy of its peer.key" in network.recover(3, *options, "--timeout=1", exit_code=1)
     shutil.copytree(backup_path, paths[0])
     network.start_peers([0], is_ready=False)
-    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
-    network.recover(0, *options)
+    wait_for_phones(network)
+    network.recover(0, "--after-round=0", *options[1:])
     network.run_round([0, *range(3, 10)], 2, 2)
     assert network.read_label(0, 1) == 1
 
@@ -133,8 +139,8 @@ def recover_only_server(start_fleet):
     network.stop_peers([0])
     shutil.rmtree(network.get_path(0) / "state")
     network.start_peers([0], is_ready=False)
-    wait_until(lambda: network.clients[0].get_status().last_final_round == 1)
-    network.recover(0, "--after-round=1")
+    wait_for_phones(network)
+    network.recover(0, "--after-round=0")
     return network
 
 

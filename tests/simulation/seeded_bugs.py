@@ -102,7 +102,7 @@ SEEDED_BUGS = {
     ),
     "vote_is_acknowledged_before_fsync": SeededBug(
         {"durability"},
-        [Patch(Voter.submit_vote, "== vote_id and is_synced:", "== vote_id:")],
+        [Patch(Voter.submit_vote, "if is_admitted and is_synced:", "if is_admitted:")],
         has_stalled_voters,
     ),
     "vote_is_acknowledged_before_commit": SeededBug(
@@ -139,7 +139,7 @@ SEEDED_BUGS = {
     ),
     "other_vector_is_acknowledged": SeededBug(
         {"one_admission", "durability"},
-        [Patch(Voter.submit_vote, "== vote_id and is_synced:", "and is_synced:")],
+        [Patch(Voter.submit_vote, "if is_admitted and is_synced:", "if self.admitted_id and is_synced:")],
     ),
     "partial_tally_is_added_twice": SeededBug(
         {"exact_tally"},

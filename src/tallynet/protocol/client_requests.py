@@ -76,6 +76,7 @@ class ClientRequests:
     _get_attempt: Callable[[], Attempt | None]
     _is_ready: Callable[[], bool]
     _is_write_stalled: Callable[[], bool]
+    _find_later_phone: Callable[[], int | None]
 
     @property
     def opened_time(self) -> float | None:
@@ -245,7 +246,7 @@ class ClientRequests:
         return min(filter(None, rounds), default=None)
 
     def _diagnose_round(self) -> tuple[Cause, Progress]:
-        return diagnose_round(
+        cause, progress = diagnose_round(
             self._get_attempt(),
             self._heartbeats,
             self._history.epoch.registry,
@@ -255,3 +256,8 @@ class ClientRequests:
             is_registered=self._identity.index in self._history.epoch.registry.members,
             finality=self._finality,
         )
+        phone = self._find_later_phone() if cause in ("no_quorum", "catching_up") else None
+        if phone is None or self._get_attempt() is None:
+            return cause, progress
+        note = f"phone {phone} has later decisions, which only `tallynet cluster recover` fetches"
+        return cause, replace(progress, reason=f"{progress.reason}; {note}")

@@ -262,6 +262,7 @@ class Peer:
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
+            self._sources.find_later_phone,
         )
         self._labelless: LabellessAttempt | None = None  # only while `_attempt` is None
         self._attempt = self._start_attempt()

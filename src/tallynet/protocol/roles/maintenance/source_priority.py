@@ -47,6 +47,10 @@ class SourcePriority:
     def deferred_source(self) -> int | None:
         if self._deferred_height > self._history.height:
             return self._deferred_source
+        return self.find_later_phone()
+
+    def find_later_phone(self) -> int | None:
+        """Return a reachable intermittent peer that has announced a higher height."""
         height, suspected = self._history.height, self._detector.suspected
         phones = (p for p, item in self._phone_heights.items() if item > height)
         return next((phone for phone in phones if phone not in suspected), None)
@@ -66,7 +70,7 @@ class SourcePriority:
             self._deferred_height = 0
             self.handle_higher_height(source, height, delay=0)
         elif self._trust.is_recovering and not is_fetching:
-            if (phone := self.deferred_source) is not None:
+            if (phone := self.find_later_phone()) is not None:
                 self.handle_higher_height(phone, self._phone_heights.pop(phone), delay=0)
 
     def _should_defer(self, source: int) -> bool:
