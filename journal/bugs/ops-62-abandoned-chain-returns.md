@@ -33,7 +33,6 @@ its database by itself would end that without the operator. That was not built: 
 `tests/simulation/test_divergence.py`: `test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first`,
 `test_answer_of_another_wiped_server_does_not_make_a_phone_the_source`,
 `test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead` and `test_conflict_with_unregistered_servers_is_reported_and_prevents_a_recovery`.
-With a cut of 30 s, the first is expected to fail.
 
 ## Second fix
 
@@ -48,3 +47,5 @@ chain's word. It does that once in each process; between two running chains it w
 
 The simulator's peers do not restart themselves, so the expected failure became `test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_chain`,
 and `test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone` on real peers.
+
+Since [trust-1](trust-1-one-phone-forges-a-round.md), a server follows an intermittent phone only during a recovery, so both tests order one.

@@ -105,8 +105,10 @@ def test_server_with_a_new_disk_leaves_the_abandoned_chain_of_a_phone(start_flee
     network.stop_peers(servers)
     shutil.rmtree(network.get_path(0) / "state")
     network.start_peers([0, 3], is_ready=False)
+    wait_for_phones(network)
+    network.recover(0, "--after-round=0", "--timeout=10", exit_code=1)  # two servers are silent
     wait_until(
-        lambda: network.clients[0].get_status().height == network.clients[3].get_status().height
+        lambda: len({network.clients[index].get_status().undecided_height for index in (0, 3)}) == 1
     )
 
     network.start_peers([1, 2])

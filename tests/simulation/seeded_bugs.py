@@ -139,7 +139,13 @@ SEEDED_BUGS = {
     ),
     "other_vector_is_acknowledged": SeededBug(
         {"one_admission", "durability"},
-        [Patch(Voter.submit_vote, "if is_admitted and is_synced:", "if self.admitted_id and is_synced:")],
+        [
+            Patch(
+                Voter.submit_vote,
+                "if is_admitted and is_synced:",
+                "if self.admitted_id and is_synced:",
+            )
+        ],
     ),
     "partial_tally_is_added_twice": SeededBug(
         {"exact_tally"},

@@ -144,7 +144,8 @@ def test_phone_is_diverged_if_the_other_servers_of_its_chain_are_dead():
     assert get_status(simulation, 0).cause == "no_quorum"
 
 
-def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first():
+@pytest.mark.parametrize("cut_seconds", [1, 30])
+def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first(cut_seconds):
     simulation = start_three_servers_and_a_phone()
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([0, 3])
@@ -153,7 +154,7 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
     simulation.start_peers([0])
     process = start_diverged_process(simulation, 3)
     simulation.nodes[0].process.receive_frame(3, [Ping(process.peer.requests.get_status().height)])
-    simulation.scheduler.advance_time(1)
+    simulation.scheduler.advance_time(cut_seconds)
     simulation.network.cuts.remove(cut)
 
     simulation.scheduler.advance_time(60)
@@ -166,7 +167,7 @@ def test_wiped_server_fetches_the_chain_of_a_server_although_a_phone_calls_first
 
 @pytest.mark.parametrize("is_empty", [True, False])
 def test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_chain(is_empty):
-    """ops-62: a wiped server that suspects all servers follows any phone."""
+    """ops-62: in a recovery, a wiped server that suspects all servers follows any phone."""
     simulation = start_three_servers_and_a_phone()
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([0, 3])
@@ -176,7 +177,13 @@ def test_only_a_disk_that_has_fetched_its_whole_chain_is_discarded_for_another_c
     server, phone = (start_diverged_process(simulation, peer) for peer in (0, 3))
     height = phone.peer.requests.get_status().height
     server.receive_frame(3, [Ping(height)] if is_empty else [])
-    simulation.scheduler.advance_time(30)
+    simulation.scheduler.advance_time(20)
+    if is_empty:
+        server.call_peer(
+            server.peer.submit_recovery, RecoveryPlan(PeerSet.from_indices([]), (), ())
+        )
+        server.request_flush()
+    simulation.scheduler.advance_time(10)
     assert server.peer.requests.get_status().height == height
     assert not server.peer.has_fetched_other_chain
     simulation.network.remove_cut(cut)

@@ -84,7 +84,8 @@ def test_counted_vote_that_is_not_admitted_is_subtracted(slice_counts):
             b"\0" + sum((c + 1) << 3 * i for i, c in enumerate(stray_vector)).to_bytes(5)[::-1]
         )
         fragment = Fragment(sender, get_vote_id(hash_integers(stray_vector)), 0, payload)
-        deliver_message(simulation, sender, cell.holders[0], StoreFragments(2, [fragment]))
+        delegate = cell.holders[1]
+        deliver_message(simulation, delegate, cell.holders[0], StoreFragments(2, [fragment]))
     simulation.clients[voter].set_vector(1, vector)
     admit_votes(simulation, PHONES[:20])
 

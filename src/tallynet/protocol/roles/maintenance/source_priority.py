@@ -69,9 +69,12 @@ class SourcePriority:
         if height > self._history.height:
             self._deferred_height = 0
             self.handle_higher_height(source, height, delay=0)
-        elif self._trust.is_recovering and not is_fetching:
-            if (phone := self.find_later_phone()) is not None:
-                self.handle_higher_height(phone, self._phone_heights.pop(phone), delay=0)
+        elif (
+            self._trust.is_recovering
+            and not is_fetching
+            and (phone := self.find_later_phone()) is not None
+        ):
+            self.handle_higher_height(phone, self._phone_heights.pop(phone), delay=0)
 
     def _should_defer(self, source: int) -> bool:
         if self._freshness.get_acceptor_status(self._history.height) is not AcceptorStatus.WIPED:
