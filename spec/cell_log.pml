@@ -270,6 +270,7 @@ proctype run_acceptor(byte peer) {
     ANY_PROPOSER(deliver_request)
     :: d_step { CONTAINS(RESTART_PEERS, peer); restart_process() }
     :: atomic { CONTAINS(ROLLBACK_PEERS, peer); restore_copy(); restart_process() }
+    :: atomic { CONTAINS(SNAPSHOT_PEERS, peer); restore_copy(); A.status = FRESH }
     :: d_step {
         CONTAINS(WIPE_PEERS, peer);
         printf("peer %d is wiped\n", peer);

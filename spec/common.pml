@@ -24,6 +24,9 @@
 #ifndef RESTART_PEERS
 #define RESTART_PEERS 0
 #endif
+#ifndef SNAPSHOT_PEERS
+#define SNAPSHOT_PEERS 0 /* rolled back with their memory, so that they report no restart */
+#endif
 
 /* These are registered, but are no acceptors. */
 #ifndef INTERMITTENT_PEERS
@@ -83,16 +86,24 @@ inline record_answer(sets, responder, reported_status) {
         ~(sets.fresh | sets.suspect)
 }
 
-#ifdef BUG_HALF_IS_MAJORITY
-#define MAJORITY(members) ((COUNT(members) + 1) / 2)
-#else
 #define MAJORITY(members) (COUNT(members) / 2 + 1)
+
+/* A quorum is half of the members, plus one for each answer that may come from a rolled-back peer,
+ * up to M. Besides the suspects, one such peer may report that it is fresh. */
+#if defined(BUG_HALF_IS_MAJORITY)
+#define UNDETECTED_COUNT(members) 0
+#elif defined(BUG_PLAIN_MAJORITY)
+#define UNDETECTED_COUNT(members) (COUNT(members) % 2 == 0)
+#else
+#define UNDETECTED_COUNT(members) (COUNT(members) != 1 && COUNT(members) != 3)
 #endif
+#define REQUIRED_COUNT(members, suspect_count) \
+    ((COUNT(members) + 1) / 2 + MIN(suspect_count + UNDETECTED_COUNT(members), M))
 
 #ifdef BUG_NO_SUSPECT_MARGIN
-#define SUSPECT_MARGIN(answers) 0
+#define SUSPECT_COUNT(answers) 0
 #else
-#define SUSPECT_MARGIN(answers) MIN(COUNT(answers.suspect), M)
+#define SUSPECT_COUNT(answers) COUNT(answers.suspect)
 #endif
 
 #ifdef BUG_WIPED_COUNTS
@@ -102,7 +113,7 @@ inline record_answer(sets, responder, reported_status) {
 #endif
 
 #define IS_MAJORITY_QUORUM(answers, members) \
-    (COUNT(COUNTED(answers)) >= MAJORITY(members) + SUSPECT_MARGIN(answers))
+    (COUNT(COUNTED(answers)) >= REQUIRED_COUNT(members, SUSPECT_COUNT(answers)))
 
 #ifndef WIPE_TOLERANCE
 #define WIPE_TOLERANCE(members) (COUNT(members) / 2) /* the fleet's; a cell has 0 */

@@ -37,6 +37,7 @@ def exceed_bound(configuration: Configuration, violation: str) -> list[Configura
 
 
 TWO_DECISIONS = "chosen_decision"
+TWO_RESULTS = "final_result"
 TWO_VOTES = "acknowledged_vote==vote"
 LOST_VOTE = "closed_vote==acknowledged_vote"
 TWO_LOGS = "longest_committed_log"
@@ -58,8 +59,13 @@ _faulty_decision = configure_model(
 )
 _wiped_decision = configure_model("decision", N=3, WIPE_PEERS={0, 1}, RESTART_PEERS={0, 1})
 _restored_decision = configure_model("decision", INITIAL, N=3, RESTORE_PEERS={0, 1, 2})
+_resumed_decision = configure_model("decision", INITIAL, N=5, SNAPSHOT_PEERS={0})
+_resumed_cell = configure_model("cell_log", INITIAL, ONE_KIND, N=5, LOG_LIMIT=1, SNAPSHOT_PEERS={0})
+_resumed_leader = configure_model("resumed_leader", N=4, BALLOTS=3)
+_resumed_and_wiped = configure_model("resumed_leader", N=4, BALLOTS=3, WIPE_PEERS={1})
+_confirmation = configure_model("confirmation", N=7, INTERMITTENT_PEERS={1, 2, 3, 4, 5, 6})
 _duplicate_key = configure_model("decision", "WITH_DUPLICATE_KEY", N=3, RESTART_PEERS={0, 1, 2})
-_recovery = configure_model("decision", N=5, LOST_PEERS={3, 4}, RESTART_PEERS={0})
+_recovery = configure_model("decision", N=6, LOST_PEERS={3, 4, 5}, RESTART_PEERS={0})
 _cell = configure_model("cell_log", N=3, BALLOTS=2)
 _short_cell = configure_model("cell_log", N=3, LOG_LIMIT=1)
 _long_cell = configure_model("cell_log", ONE_KIND, N=3, BALLOTS=3)
@@ -103,6 +109,16 @@ REMOVED_RULES = [
     *remove_rule(_faulty_decision, "BUG_INCARNATION_WITHOUT_PROOF", TWO_DECISIONS),
     *remove_rule(_duplicate_key, "BUG_UNNAMED_INCARNATION_IS_FRESH", TWO_DECISIONS),
     *remove_rule(_restored_decision, "BUG_RESTORE_IS_RESTART", TWO_DECISIONS),
+    *remove_rule(_resumed_decision, "BUG_PLAIN_MAJORITY", TWO_DECISIONS),
+    *remove_rule(_resumed_cell, "BUG_PLAIN_MAJORITY", LOST_VOTE),
+    *remove_rule(_resumed_leader, "BUG_REPLY_WITHOUT_DIGEST", TWO_LOGS),
+    *remove_rule(_resumed_leader, "BUG_ENTRY_REPLACED", TWO_LOGS),
+    *remove_rule(_resumed_leader, "BUG_CONFLICT_IGNORED", TWO_LOGS),
+    *remove_rule(_resumed_leader, "BUG_SILENT_PEERS_RULED_OUT", TWO_LOGS),
+    *remove_rule(_resumed_leader, "BUG_RESUMED_PEER_TRUSTED", TWO_LOGS),
+    *remove_rule(_resumed_leader, "BUG_CLOSED_SET_BY_BALLOT", WRONG_HOLDER_LOG),
+    *remove_rule(_resumed_and_wiped, "BUG_WIPED_PEERS_RULED_OUT", TWO_LOGS),
+    *remove_rule(_confirmation, "BUG_PLAIN_CONFIRMING_MAJORITY", TWO_RESULTS),
     *remove_rule(_recovery, "BUG_RECOVERY_BY_MAJORITY", TWO_DECISIONS),
     *remove_rule(_wiped_cell, "BUG_NO_WIPED_LIMIT", LOST_VOTE),
     *remove_rule(_cell, "BUG_LAST_ADMIT_WINS", TWO_VOTES),
@@ -140,7 +156,11 @@ REMOVED_RULES = [
 
 # Every rule is in place, and the faults are just beyond the bounds.
 EXCEEDED_BOUNDS = [
-    *exceed_bound(configure_model("decision", INITIAL, N=5, ROLLBACK_PEERS={0, 1}), TWO_DECISIONS),
+    *exceed_bound(configure_model("decision", INITIAL, N=4, ROLLBACK_PEERS={0, 1}), TWO_DECISIONS),
+    *exceed_bound(configure_model("decision", INITIAL, N=3, SNAPSHOT_PEERS={0}), TWO_DECISIONS),
+    *exceed_bound(
+        configure_model("confirmation", N=5, INTERMITTENT_PEERS={1, 2, 3, 4}), TWO_RESULTS
+    ),
     *exceed_bound(
         configure_model("decision", INITIAL, N=3, ROLLBACK_PEERS={0}, WIPE_PEERS={1}), TWO_DECISIONS
     ),
@@ -204,6 +224,19 @@ LARGE_SEARCHES = [
     configure_model(
         "cell_log", ONE_KIND, N=3, LOG_LIMIT=1, ROLLBACK_PEERS={0}, WIPE_PEERS={0, 1, 2}
     ),
+    *remove_rule(
+        configure_model("resumed_leader", N=6, M=2, BALLOTS=3, ROLLBACK_PEERS={1}),
+        "BUG_SUSPECTS_TRUSTED",
+        TWO_LOGS,
+    ),
+    configure_model("resumed_leader", N=4, BALLOTS=3, LOG_LIMIT=2),
+    configure_model("resumed_leader", N=4, BALLOTS=4, RESUMED_PROPOSER=2),
+    configure_model("resumed_leader", N=5, BALLOTS=3, WIPE_PEERS={1}),
+    configure_model("decision", N=4, BALLOTS=3, SNAPSHOT_PEERS={0}),
+    configure_model("decision", N=5, SNAPSHOT_PEERS={0}, ROLLBACK_PEERS={1}),
+    configure_model("decision", N=6, SNAPSHOT_PEERS={0}, WIPE_PEERS={1}),
+    configure_model("decision", INITIAL, N=6, M=2, SNAPSHOT_PEERS={0}, ROLLBACK_PEERS={1}),
+    configure_model("cell_log", ONE_KIND, N=4, SNAPSHOT_PEERS={0}),
     configure_model("decision", N=3, RESTORE_PEERS={0, 1, 2}, RESTART_PEERS={0, 1, 2}),
     configure_model("decision", "WITH_DUPLICATE_KEY", N=3, BALLOTS=3),
     configure_model("decision", "WITH_DUPLICATE_KEY", N=5, RESTART_PEERS={0, 1}),

@@ -5,7 +5,7 @@
 
 #include "common.pml"
 
-/* Rollbacks that the peer detects: by a witness, or as a copy of its files. */
+/* Rollbacks that the peer detects. */
 #ifndef RESTORE_PEERS
 #define RESTORE_PEERS 0
 #endif
@@ -175,6 +175,7 @@ proctype run_acceptor(byte peer) {
 #endif
         restart_process()
     }
+    :: atomic { CONTAINS(SNAPSHOT_PEERS, peer); restore_copy(); A.status = FRESH }
     :: d_step {
         CONTAINS(WIPE_PEERS, peer);
         printf("peer %d is wiped\n", peer);

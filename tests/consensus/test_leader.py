@@ -8,7 +8,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule, Responders
 
 OLDEST, OLD, BALLOT, HIGHER = (Ballot(counter, 0, 0) for counter in (1, 2, 3, 4))
-RULE = QuorumRule(PeerSet.from_indices(range(5)), rollback_tolerance=1)
+RULE = QuorumRule(PeerSet.from_indices(range(4)), rollback_tolerance=1)
 
 
 def deliver_reply(leader, peers, ballot=BALLOT, **fields):
@@ -52,7 +52,7 @@ def test_log_that_arrives_after_the_quorum_changes_no_entry():
 
 def test_entry_is_committed_once_a_majority_has_it_or_a_later_one():
     leader, commit_lengths = create_prepared_leader(b"a", b"b", b"c"), []
-    for peer, length in ((0, 3), (1, 2), (1, 2), (2, 1), (3, 3), (4, 3)):
+    for peer, length in ((0, 3), (1, 2), (1, 2), (2, 1), (3, 3), (2, 3)):
         deliver_reply(leader, [peer], length=length)
         commit_lengths.append(leader.commit_length)
     assert commit_lengths == [0, 0, 0, 1, 2, 3]
@@ -77,10 +77,10 @@ def test_refusal_preempts_only_its_own_ballot():
 @pytest.mark.parametrize(
     ("replied", "unreachable", "is_blocked"),
     [
-        ([0, 1], [2, 3], False),  # peer 4 may still reply
-        ([0, 1], [2, 3, 4], True),
-        ([0, 1, 2], [3, 4], False),
-        ([0, 1, 2], [2, 3, 4], True),  # a promise does not make its sender reachable
+        ([0, 1], [2], False),  # peer 3 may still reply
+        ([0, 1], [2, 3], True),
+        ([0, 1, 2], [3], False),
+        ([0, 1, 2], [2, 3], True),  # a promise does not make its sender reachable
     ],
 )
 def test_leader_is_blocked_once_no_quorum_is_left(replied, unreachable, is_blocked):

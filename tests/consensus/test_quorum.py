@@ -5,7 +5,15 @@ import itertools
 import pytest
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus, QuorumRule, Responders
+from tallynet.consensus.quorum import (
+    AcceptorStatus,
+    QuorumRule,
+    Responders,
+    compute_share,
+    count_decision_quorum,
+    count_required_confirmations,
+    count_required_members,
+)
 
 
 def build_responders(statuses):
@@ -18,17 +26,48 @@ def build_responders(statuses):
 
 @pytest.mark.parametrize("member_count", range(1, 8))
 @pytest.mark.parametrize("rollback_tolerance", [1, 2])
-def test_quorum_keeps_a_majority_after_the_tolerated_rollbacks(member_count, rollback_tolerance):
+def test_quorum_keeps_half_of_the_members_after_the_tolerated_rollbacks(
+    member_count, rollback_tolerance
+):
     members = PeerSet.from_indices(range(member_count))
     rule = QuorumRule(members, rollback_tolerance)
+    undetected_count = int(member_count not in (1, 3))
     for statuses in itertools.product([None, *AcceptorStatus], repeat=member_count):
         fresh_count, restarted_count = map(
             statuses.count, (AcceptorStatus.FRESH, AcceptorStatus.RESTARTED)
         )
-        remembering_count = fresh_count + max(0, restarted_count - rollback_tolerance)
+        forgetting_count = min(restarted_count + undetected_count, rollback_tolerance)
+        remembering_count = fresh_count + restarted_count - forgetting_count
         is_unanimous = fresh_count + restarted_count == member_count
-        expected = 2 * remembering_count > member_count or is_unanimous
+        expected = 2 * remembering_count >= member_count or is_unanimous
         assert rule.is_quorum(build_responders(statuses), unreachable=members) == expected
+
+
+@pytest.mark.parametrize("rollback_tolerance", [1, 2, 9])
+def test_two_quorums_share_a_member_that_remembers_despite_an_undetected_rollback(
+    rollback_tolerance,
+):
+    """disk-5. A shared member that has forgotten is restarted in one of them, or is undetected."""
+    for member_count, first, second in itertools.product(range(4, 100), range(11), range(11)):
+        sizes = [
+            count_required_members(member_count, n, rollback_tolerance) for n in (first, second)
+        ]
+        assert sum(sizes) - member_count > min(first + second + 1, rollback_tolerance)
+
+
+def test_decision_quorum_is_60_percent_except_for_five_acceptors():
+    sizes = range(1, 2_000)
+    assert [n for n in sizes if count_decision_quorum(n, 60) != compute_share(n, 60)] == [5]
+    assert count_decision_quorum(5, 60) == 4
+
+
+def test_two_confirming_majorities_share_a_phone_while_acceptors_are_under_a_fifth():
+    for peer_count in range(1, 200):
+        vote_quorum = compute_share(peer_count, 60)
+        for acceptor_count in range(1, peer_count + 1):
+            count = count_required_confirmations(peer_count, acceptor_count, vote_quorum)
+            assert peer_count / 2 < count <= vote_quorum
+            assert 2 * count - peer_count > acceptor_count or 5 * acceptor_count >= peer_count
 
 
 def test_suspects_count_only_after_every_reachable_member_has_replied():

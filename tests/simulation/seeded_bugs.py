@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.quorum import QuorumRule
+from tallynet.consensus.quorum import QuorumRule, count_required_members
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.retries import Retries
@@ -215,11 +215,11 @@ SEEDED_BUGS = {
     ),
     "half_of_the_members_is_a_majority": SeededBug(
         {"durability", *_FORK_CHECKS},
-        [Patch(QuorumRule.is_quorum, "len(self.members) // 2 + 1", "(len(self.members) + 1) // 2")],
+        [Patch(count_required_members, "0 if member_count in (1, 3) else 1", "0")],
     ),
     "rolled_back_disk_is_trusted": SeededBug(
         _FORK_CHECKS,
-        [Patch(QuorumRule.is_quorum, "min(restarted_count, self.rollback_tolerance)", "0")],
+        [Patch(QuorumRule.is_quorum, "_count_required(restarted_count)", "_count_required(0)")],
         is_split_history,
     ),
     "wiped_member_is_counted": SeededBug(

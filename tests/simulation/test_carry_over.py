@@ -135,9 +135,9 @@ def test_refused_vector_is_not_carried_over_by_its_only_holder():
 
 
 def test_vector_is_not_refused_while_a_cut_off_minority_could_carry_it_over():
-    simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=4)
+    simulation, servers, (voter,) = start_fleet(8, 1, outbound_only_count=4)
     status = get_status(simulation, 0)
-    minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
+    minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:3]
     cut = leave_unadmitted_vector(simulation, voter, minority)
     assert poll_vote(simulation, voter, SECOND) is VoteState.UNKNOWN
 
@@ -206,11 +206,11 @@ def test_reported_loss_causes_an_abort_only_if_the_poll_misses_its_sources(is_so
     assert len(list_abort_reasons(simulation)) == is_source_stopped
 
 
-def test_delegate_that_hears_three_of_five_holders_aborts_no_attempt(monkeypatch):
+def test_delegate_that_hears_five_of_seven_holders_aborts_no_attempt(monkeypatch):
     for module in ("services.tallying.vote_store", "services.dispersal.disperser"):
         monkeypatch.setattr(f"tallynet.protocol.{module}.is_replicated", lambda *_: False)
-    simulation, servers, (voter, *phones) = start_fleet(5, 5, straggler_timeout_seconds=5.0)
-    cut = cut_links(simulation, [3, 4], [0, 1, 2, voter])  # 3 is the delegate of `voter`
+    simulation, servers, (voter, *phones) = start_fleet(7, 6, straggler_timeout_seconds=5.0)
+    cut = cut_links(simulation, [3, 4], [0, 1, 2, 5, 6, voter])  # 3 is the delegate of `voter`
     admit_votes(simulation, [voter])
     simulation.stop_peers([voter])
     simulation.scheduler.advance_time(20)

@@ -25,7 +25,7 @@ from tests.simulation.support import (
     submit_votes,
 )
 
-SERVERS, PHONES = range(5), range(5, 15)  # a round needs 9 votes and 8 confirmations
+SERVERS, PHONES = range(5), range(5, 15)  # a round needs 9 votes and 9 confirmations
 
 
 def start_fleet(peer_count=PHONES.stop, server_count=SERVERS.stop, **settings):
@@ -33,11 +33,12 @@ def start_fleet(peer_count=PHONES.stop, server_count=SERVERS.stop, **settings):
     return start_network(members, FIXED_RATES, **settings)
 
 
-def decide_round(simulation):
+def decide_round(simulation, server_count=SERVERS.stop):
     """Only the servers have the result, since the phones sleep before the last votes."""
-    admit_votes(simulation, PHONES[:4])
-    simulation.stop_peers(PHONES)
-    run_round(simulation, SERVERS)
+    phones = range(server_count, len(simulation.nodes))
+    admit_votes(simulation, phones[: get_status(simulation, 0).progress.quorum - server_count])
+    simulation.stop_peers(phones)
+    run_round(simulation, range(server_count))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     return simulation
 
@@ -63,8 +64,8 @@ def list_final_rounds(simulation):
 
 def decide_in_minority(simulation):
     admit_votes(simulation, PHONES[:8])
-    cut = simulation.cut_off_peers(SERVERS[:3])
-    run_round(simulation, SERVERS[:3])
+    cut = simulation.cut_off_peers(SERVERS[:4])
+    run_round(simulation, SERVERS[:4])
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     return cut
 
@@ -79,17 +80,17 @@ def test_cut_off_quorum_of_the_acceptors_finalizes_nothing_until_the_partition_h
 
 
 def test_simulator_detects_a_round_that_a_minority_has_confirmed(monkeypatch):
-    monkeypatch.setattr(Finality, "_compute_required_count", lambda _: 3)
+    monkeypatch.setattr(Finality, "_compute_required_count", lambda _: 4)
     with pytest.raises(ViolationError, match="calls round 1 final"):
         decide_in_minority(start_fleet())
 
 
 def test_confirmations_of_separate_visits_count_once_for_each_phone():
     simulation = decide_round(start_fleet())
-    visit_until_ready(simulation, [5, 14, 5, 14])
+    visit_until_ready(simulation, [5, 14, 7, 5, 14])
     status = get_status(simulation, 0)
     assert (status.cause, status.last_final_round) == ("waiting_for_confirmations", 0)
-    assert (status.progress.confirmation_count, status.progress.confirmation_quorum) == (7, 8)
+    assert (status.progress.confirmation_count, status.progress.confirmation_quorum) == (8, 9)
 
     visit_until_ready(simulation, [6])
     assert list_final_rounds(simulation) == {1}
@@ -97,28 +98,28 @@ def test_confirmations_of_separate_visits_count_once_for_each_phone():
 
 def test_confirmations_survive_a_restart_of_all_servers():
     simulation = decide_round(start_fleet())
-    visit_until_ready(simulation, PHONES[:2])
+    visit_until_ready(simulation, PHONES[:3])
     simulation.stop_peers(SERVERS)
     start_peers(simulation, SERVERS)
-    visit_until_ready(simulation, PHONES[2:3])
+    visit_until_ready(simulation, PHONES[3:4])
     assert list_final_rounds(simulation) == {1}
 
 
 @pytest.mark.parametrize("lost_servers", [(0, 1), (2, 3), (4, 0)])
 def test_confirmations_survive_the_loss_of_two_servers(lost_servers):
-    simulation = decide_round(start_fleet())
-    visit_until_ready(simulation, PHONES[:2])
+    simulation = decide_round(start_fleet(17, 7), 7)
+    visit_until_ready(simulation, range(7, 10))  # 10 of the 11 confirmations
     simulation.stop_peers(lost_servers)
-    visit_until_ready(simulation, PHONES[2:3])
+    visit_until_ready(simulation, [10])
     assert list_final_rounds(simulation) == {1}
 
 
 def test_confirmations_survive_a_join():
     simulation = decide_round(start_fleet())
-    visit_until_ready(simulation, PHONES[:2])
+    visit_until_ready(simulation, PHONES[:3])
     join_peers(simulation, 1)
-    assert list_final_rounds(simulation) == {0}  # 8 of 16
-    visit_until_ready(simulation, PHONES[2:3])
+    assert list_final_rounds(simulation) == {0}  # 9 of 16
+    visit_until_ready(simulation, PHONES[3:4])
     assert list_final_rounds(simulation) == {1}
 
 
@@ -128,7 +129,7 @@ def test_phone_whose_parent_reaches_no_server_is_ready_only_with_the_final_round
     parent = layout.ranked[layout.get_parent_node(layout.get_node(PHONES[-1]))]
     others = PeerSet.from_indices(set(range(PHONES[-1])) - {parent})
     simulation.network.cuts.append(Cut(PeerSet.from_indices([parent]), others))
-    visit_until_ready(simulation, PHONES[:3])
+    visit_until_ready(simulation, PHONES[:4])
     assert list_final_rounds(simulation) == {0, 1}
 
     start_peers(simulation, PHONES[-1:])
@@ -169,7 +170,7 @@ def test_majority_counts_removed_phones_that_joined_recently_but_no_unused_index
     remove_peers(simulation, [19, 20, 30, 31])
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     assert list_final_rounds(simulation) == {0}
-    assert get_status(simulation, 0).progress.confirmation_quorum == 11
+    assert get_status(simulation, 0).progress.confirmation_quorum == 12
 
 
 def test_join_after_removals_does_not_let_half_of_the_peers_finalize():
@@ -189,7 +190,7 @@ def test_join_after_removals_does_not_let_half_of_the_peers_finalize():
 
 def test_final_round_stays_final_if_an_upgrade_raises_the_required_count(monkeypatch):
     simulation = decide_round(start_fleet())
-    visit_until_ready(simulation, PHONES[:3])
+    visit_until_ready(simulation, PHONES[:4])
     simulation.stop_peers(SERVERS)
     monkeypatch.setattr(Finality, "_compute_required_count", lambda _: PHONES.stop)
     start_peers(simulation, SERVERS)
@@ -315,11 +316,11 @@ def cut_both_ways(simulation, first_peers, second_peers):
     simulation.network.cuts += [Cut(first, second), Cut(second, first)]
 
 
-@pytest.mark.parametrize(("outbound_only_count", "visitor_count"), [(5, 12), (7, 3)])
+@pytest.mark.parametrize(("outbound_only_count", "visitor_count"), [(5, 12), (7, 4)])
 def test_round_becomes_final_while_the_root_reaches_only_outbound_only_phones(
     outbound_only_count, visitor_count
 ):
-    """hang-131. With 3 visitors, neither side's servers have a majority from their children."""
+    """hang-131. With 4 visitors, neither side's servers have a majority from their children."""
     simulation, outbound_only, intermittent = start_mixed_fleet(3, outbound_only_count, 12)
     admit_votes(simulation, intermittent[:8])
     simulation.stop_peers(intermittent)
@@ -349,13 +350,15 @@ def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count
 
 @pytest.mark.parametrize("is_proposer_cut", [False, True])
 def test_confirmations_do_not_stay_on_a_leader_that_reaches_no_quorum(is_proposer_cut):
-    simulation = decide_round(start_fleet())
+    simulation, phones = decide_round(start_fleet(25, 7), 7), range(7, 25)
     layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
-    parents = {p: layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in PHONES}
-    visitors = [phone for phone in PHONES if parents[phone] == status.cell_leader]
-    assert len(visitors) == 3
+    parents = {p: layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in phones}
+    visitors = [phone for phone in phones if parents[phone] == status.cell_leader]
+    assert len(visitors) == 6
+    others = [phone for phone in phones if phone not in visitors]
+    visit_until_ready(simulation, others[:2])  # the round needs 8 phones
     isolated = {status.cell_leader, status.proposer} if is_proposer_cut else {status.cell_leader}
-    cut_both_ways(simulation, isolated, connected := set(SERVERS) - isolated)
+    cut_both_ways(simulation, isolated, connected := set(range(7)) - isolated)
 
     visit_until_ready(simulation, visitors)
 

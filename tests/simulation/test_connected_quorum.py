@@ -95,14 +95,17 @@ def test_quorum_includes_a_single_child_that_its_relay_misses(server_count):
     simulation.wait_for_round(1, TIMEOUT_SECONDS)
 
 
-@pytest.mark.parametrize("leader_count", [1, 2])
-def test_phones_start_although_their_first_leaders_reach_no_other_server(leader_count):
-    members = [build_member(index, is_intermittent=index >= 5) for index in range(15)]
-    simulation, phones = start_network(members, FIXED_RATES), range(5, 15)
+@pytest.mark.parametrize(("server_count", "leader_count"), [(5, 1), (7, 2)])
+def test_phones_start_although_their_first_leaders_reach_no_other_server(
+    server_count, leader_count
+):
+    phones = range(server_count, 3 * server_count)
+    members = [build_member(index, is_intermittent=index in phones) for index in range(phones.stop)]
+    simulation = start_network(members, FIXED_RATES)
     epoch = simulation.chain.epoch
     leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))[:leader_count]
     simulation.stop_peers(phones)
-    cut_links(simulation, leaders, range(5))
+    cut_links(simulation, leaders, range(server_count))
     simulation.start_peers(phones)
 
     simulation.wait_for_catch_up(phones, 15 * (leader_count + 1))

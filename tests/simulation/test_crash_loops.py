@@ -60,8 +60,8 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
     [
-        (5, 3, 20),
-        (5, 1, 40),
+        (7, 3, 20),
+        (7, 1, 40),
         pytest.param(
             *(3, 2, 15),
             marks=pytest.mark.xfail(strict=True, reason="hang-183: each restart regains the lead"),
@@ -69,9 +69,10 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
     ],
 )
 def test_round_outlasts_a_long_carry_over(server_count, server, uptime_seconds):
-    members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(20)]
+    peer_count, phones = (22, range(7, 21)) if server_count == 7 else (20, range(5, 17))
+    members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(peer_count)]
     simulation = start_slow_network(members, uplink_kbps=64)
-    check_round_is_decided(simulation, range(5, 17), server, uptime_seconds, 600)
+    check_round_is_decided(simulation, phones, server, uptime_seconds, 600)
 
 
 @pytest.mark.xfail(

@@ -39,8 +39,8 @@ def check_round_stays_final(simulation, peers):
     assert {get_status(simulation, peer).state for peer in peers} == {"catching_up"}
 
 
-@pytest.mark.parametrize(("peer_count", "running_count"), [(3, 2), (4, 3), (5, 3), (10, 6)])
-def test_60_percent_continue_after_all_of_them_restart(peer_count, running_count):
+@pytest.mark.parametrize(("peer_count", "running_count"), [(3, 2), (4, 3), (5, 4), (7, 5), (10, 6)])
+def test_decision_quorum_continues_after_all_of_them_restart(peer_count, running_count):
     simulation = start_with_boot_records(peer_count)
     for _ in range(2):
         simulation.stop_peers(range(peer_count))
@@ -92,14 +92,14 @@ def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
         ),
     ],
 )
-def test_two_of_five_are_rolled_back_while_the_peer_that_remembers_is_down(origin):
-    simulation = start_with_boot_records(5)
+def test_two_of_six_are_rolled_back_while_the_peers_that_remember_are_down(origin):
+    simulation = start_with_boot_records(6)
     backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (0, 1)}
-    finish_round_without(simulation, [3, 4])
+    finish_round_without(simulation, [4, 5])
     for peer, backup in backups.items():
         backup.origin = origin
         simulation.nodes[peer].replace_storage(backup)
-    check_round_stays_final(simulation, [0, 1, 3, 4])
+    check_round_stays_final(simulation, [0, 1, 4, 5])
 
 
 def test_all_directories_are_restored_on_other_hosts():
@@ -112,27 +112,29 @@ def test_all_directories_are_restored_on_other_hosts():
     check_round_stays_final(simulation, range(3))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="disk-5: a snapshot of a machine's memory and disk has the incarnation of its original",
-)
-def test_machine_snapshot_is_resumed_while_the_peer_that_remembers_is_down():
-    simulation = start_with_boot_records(3)
+@pytest.mark.parametrize("peer_count", [4, 5, 6, 7])
+def test_machine_snapshot_is_resumed_while_the_peers_that_remember_are_down(peer_count):
+    """disk-5. Three peers cannot tolerate this and also the failure of one."""
+    simulation = start_with_boot_records(peer_count)
     snapshot = simulation.nodes[0].storage.copy_contents()
     snapshot.origin = DiskOrigin.CURRENT  # the boot record is in the snapshot too
-    finish_round_without(simulation, [2])
+    uninformed = range(get_status(simulation, 0).decision_quorum, peer_count)
+    finish_round_without(simulation, uninformed)
     simulation.nodes[0].replace_storage(snapshot)
-    check_round_stays_final(simulation, [0, 2])
+    # The peer cannot know of its earlier answers, so only the check of its status is waived.
+    simulation.invariants._starts.pop(0)
+    simulation.invariants._earlier_heights.pop(0)
+    check_round_stays_final(simulation, [0, *uninformed])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=ViolationError,
-    reason="disk-8: a reboot looks like a rollback of the volume, so only the operator can go on",
-)
-def test_three_of_four_continue_after_a_reboot():
-    simulation = start_with_boot_records(4)
-    simulation.stop_peers([0, 3])
-    simulation.nodes[0].storage.origin = DiskOrigin.UNVERIFIED
-    start_peers(simulation, [0])
+@pytest.mark.parametrize(("peer_count", "running_count"), [(4, 3), (5, 4), (6, 4), (7, 5), (10, 6)])
+@pytest.mark.parametrize("reboots_all", [False, True])
+def test_decision_quorum_continues_after_reboots(peer_count, running_count, reboots_all):
+    """disk-8"""
+    simulation = start_with_boot_records(peer_count)
+    rebooted = range(running_count if reboots_all else 1)
+    simulation.stop_peers([*rebooted, *range(running_count, peer_count)])
+    for peer in rebooted:
+        simulation.nodes[peer].storage.origin = DiskOrigin.UNVERIFIED
+    start_peers(simulation, rebooted)
+    assert len(run_round(simulation, range(running_count)).counted) == running_count

@@ -46,7 +46,7 @@ def test_round_is_final_at_the_quorum_of_all_peers_with_one_phone_awake_at_a_tim
 
     assert set(simulation.wait_for_round(1, 10).counted) == set(range(QUORUM))
     assert not list_abort_reasons(simulation)
-    for phone in PHONES[:9]:  # with the last phone, 16 of 30 peers confirm
+    for phone in PHONES[:11]:  # with the last phone, 18 of 30 peers confirm
         start_peers(simulation, [phone])
         simulation.stop_peers([phone])
     start_peers(simulation, [PHONES[-1]])

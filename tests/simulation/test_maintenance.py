@@ -24,6 +24,7 @@ from tests.simulation.support import (
     run_round,
     start_network,
     start_peers,
+    submit_votes,
 )
 
 
@@ -82,18 +83,21 @@ def test_acknowledged_vote_is_counted_after_every_disk_is_replaced_in_turn(is_re
 
 @pytest.mark.parametrize("is_second_wiped", [False, True])
 def test_restored_holder_does_not_recover_from_holders_without_the_admission(is_second_wiped):
-    simulation = start_network(20, FIXED_RATES, holders_per_cell=5)
+    simulation = start_network(24, FIXED_RATES, holders_per_cell=6)
     epoch = simulation.chain.epoch
-    first, second, third, *uninformed = epoch.layout.cells[0].iterate_leaders(epoch.height)
-    backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (first, third)}
+    first, second, third, fourth, *uninformed = epoch.layout.cells[0].iterate_leaders(epoch.height)
+    backups = {first: simulation.nodes[first].storage.copy_contents()}
 
     def lose_entries(_, destination, frame):
-        if destination in uninformed:
+        if destination in uninformed or (destination == third and third not in backups):
             frame[:] = [m for m in frame if type(m) is not CellRequest]
 
     simulation.hooks.on_send.insert(0, lose_entries)
-    admit_votes(simulation, [first])
-    simulation.stop_peers([first, second, third])
+    submit_votes(simulation, [first])
+    simulation.scheduler.advance_time(2)
+    backups[third] = simulation.nodes[third].storage.copy_contents()  # it has only its fragment
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
+    simulation.stop_peers([first, second, third, fourth])
     simulation.hooks.on_send.remove(lose_entries)
     if is_second_wiped:
         simulation.wipe_peer(second)
@@ -102,7 +106,7 @@ def test_restored_holder_does_not_recover_from_holders_without_the_admission(is_
     simulation.nodes[third].replace_storage(backups[third])
     simulation.start_peers([third])
 
-    final_round = run_round(simulation, set(range(20)) - {first, second, third})
+    final_round = run_round(simulation, set(range(24)) - {first, second, third, fourth})
 
     assert list_abort_reasons(simulation) == ["cell 0 has too few reachable holders to commit"]
     assert first in final_round.counted

@@ -27,13 +27,13 @@ from tests.simulation.support import (
 
 
 def test_removal_that_leaves_no_reachable_quorum_is_refused():
-    simulation = start_network(5)
-    simulation.stop_peers([3, 4])
+    simulation = start_network(7)
+    simulation.stop_peers([5, 6])
     simulation.request_removal(simulation.nodes[0].process, [1, 2])
-    run_round(simulation, [0, 1, 2])
+    run_round(simulation, range(5))
 
     assert simulation.count_marks()[Mark.REMOVAL_REFUSED]
-    assert len(simulation.registered) == 5
+    assert len(simulation.registered) == 7
 
 
 def test_removal_that_leaves_most_peers_wiped_waits_until_they_count_again():
@@ -129,7 +129,7 @@ def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers(
     assert get_status(simulation, leader).height == height
 
 
-@pytest.mark.parametrize(("peer_count", "failed_count"), [(3, 1), (5, 2)])
+@pytest.mark.parametrize(("peer_count", "failed_count"), [(3, 1), (5, 1), (7, 2)])
 def test_failed_peers_can_be_replaced_by_joins_and_a_removal(peer_count, failed_count):
     simulation = start_network(peer_count, FIXED_RATES)
     simulation.stop_peers(range(failed_count))
@@ -172,7 +172,7 @@ def test_each_round_gets_the_whole_delay_before_an_old_removal_aborts_it():
     admit_votes(simulation, [0])
     simulation.request_removal(simulation.nodes[0].process, [2])
     simulation.scheduler.advance_time(2 * FIXED_RATES.membership_delay_seconds)
-    run_round(simulation, range(5))
+    run_round(simulation, range(3))
     admit_votes(simulation, [0])
     abort_count = len(list_abort_reasons(simulation))
     simulation.network.lost_types = set()

@@ -51,8 +51,10 @@ def test_servers_are_moved_after_a_join(peer_count):
     run_round(simulation, range(peer_count + 1))
 
 
-@pytest.mark.parametrize(("peer_count", "stopped_count"), [(1, 0), (2, 1), (3, 1), (4, 2), (9, 4)])
-def test_new_server_restarts_while_60_percent_run(peer_count, stopped_count):
+@pytest.mark.parametrize(
+    ("peer_count", "stopped_count"), [(1, 0), (2, 1), (3, 1), (4, 1), (6, 2), (9, 4)]
+)
+def test_new_server_restarts_while_a_decision_quorum_runs(peer_count, stopped_count):
     simulation = start_with_boot_records(peer_count)
     server = join_server(simulation)
     simulation.stop_peers([*range(stopped_count), server])

@@ -37,11 +37,17 @@ def test_target_timeout_does_not_restart_when_the_first_proposer_returns(monkeyp
     assert simulation.chain.decisions[-1].quorum_time == pytest.approx(quorum_time, abs=5)
 
 
-@pytest.mark.parametrize("peer_count", [5, 24], ids=["one_cell", "forwarders"])
+@pytest.mark.parametrize(
+    ("peer_count", "cell_size"), [(7, 7), (24, 5)], ids=["one_cell", "forwarders"]
+)
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_other_servers_supply_the_quorum_time(monkeypatch, peer_count, is_restarted):
+def test_other_servers_supply_the_quorum_time(monkeypatch, peer_count, cell_size, is_restarted):
     """Each peer that has set or relayed the time is gone, and its successors have missed it."""
-    settings = {"holders_per_cell": 5, "merge_radix": 2, "target_participation_percent": 100}
+    settings = {
+        "holders_per_cell": cell_size,
+        "merge_radix": 2,
+        "target_participation_percent": 100,
+    }
     simulation = start_network(
         peer_count, FIXED_RATES, target_timeout_seconds=TARGET_TIMEOUT_SECONDS, **settings
     )

@@ -24,7 +24,7 @@ from tests.simulation.support import (
 )
 
 
-@pytest.mark.parametrize("peer_count", [5, 10, 50])
+@pytest.mark.parametrize("peer_count", [10, 15, 50])
 def test_side_of_exactly_60_percent_makes_rounds_final(peer_count):
     simulation = start_network(peer_count, holders_per_cell=8)
     majority, minority = range(peer_count * 6 // 10), range(peer_count * 6 // 10, peer_count)

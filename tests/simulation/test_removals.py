@@ -350,22 +350,22 @@ def test_no_peer_applies_a_removal_that_only_the_removed_peers_have_accepted():
     assert sum(disk.read_row(Key(Table.CHOSEN, height)) is not None for disk in disks) >= 2
 
 
-def cut_off_three_servers():
+def cut_off_four_servers():
     members = [build_member(index, is_intermittent=index >= 5) for index in range(15)]
     simulation = start_network(members, FIXED_RATES)
     run_round(simulation, range(15))
-    simulation.cut_off_peers(range(3))
+    simulation.cut_off_peers(range(4))
     return simulation
 
 
 @pytest.mark.parametrize("batch_size", [1, 3, 10])
 def test_minority_does_not_become_a_quorum_by_removals(batch_size):
-    simulation = cut_off_three_servers()
+    simulation = cut_off_four_servers()
     for start in range(5, 15, batch_size):
         submit_removals(simulation, 0, range(start, min(start + batch_size, 15)))
         simulation.scheduler.advance_time(30)
     assert "--confirm-loss" in wait_for_state(simulation, 0, "refused")
-    submit_votes(simulation, range(3))
+    submit_votes(simulation, range(4))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
 
     assert 2 * get_status(simulation, 0).progress.quorum > 15
@@ -396,12 +396,12 @@ def test_minority_does_not_become_a_quorum_by_removing_recent_joins(genesis_coun
 
 
 def test_phones_that_are_gone_are_removed_with_a_confirmation():
-    simulation = cut_off_three_servers()
-    simulation.stop_peers(range(3, 15))
+    simulation = cut_off_four_servers()
+    simulation.stop_peers(range(4, 15))
     submit_removals(simulation, 0, range(5, 15), is_loss_confirmed=True)
     wait_for_removal(simulation, range(5, 15))
 
-    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 3
+    assert len(run_round(simulation, list_running_peers(simulation)).counted) == 4
 
 
 @pytest.mark.xfail(strict=True, reason="min-51: no poll shows that an intermittent peer runs")
@@ -538,27 +538,30 @@ def test_unsigned_removal_that_an_earlier_release_has_dropped_stays_dropped(monk
 
 
 @pytest.mark.parametrize("is_voting", [False, True])
-@pytest.mark.parametrize("leader_count", [1, 2])
+@pytest.mark.parametrize(("server_count", "leader_count"), [(5, 1), (7, 2)])
 @pytest.mark.parametrize("change", ["removal", "key_order"])
 def test_change_from_a_phone_passes_leaders_that_reach_no_other_server(
-    change, leader_count, is_voting
+    change, server_count, leader_count, is_voting
 ):
-    members = [build_member(index, is_intermittent=index >= 5) for index in range(12)]
+    members = [build_member(index, is_intermittent=index >= server_count) for index in range(12)]
     simulation = start_network(members, FIXED_RATES)
     epoch = simulation.chain.epoch
     leaders = list(epoch.layout.cells[0].iterate_leaders(epoch.height))[:leader_count]
-    connected = sorted(set(range(5)).difference(leaders))
-    simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (leaders, range(5)))))
+    connected = sorted(set(range(server_count)).difference(leaders))
+    simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (leaders, range(server_count)))))
     simulation.scheduler.advance_time(15)
     if is_voting:
         submit_votes(simulation, connected[:1])
 
     if change == "removal":
-        submit_removals(simulation, 5, [11])
+        submit_removals(simulation, server_count, [11])
         wait_for_removal(simulation, [11])
     else:
         order = simulation.sign_change(KeyOrder(1, "rotate", generate_operator_key().public_key))
-        process, server = simulation.nodes[5].process, simulation.nodes[connected[0]].process.peer
+        process, server = (
+            simulation.nodes[server_count].process,
+            simulation.nodes[connected[0]].process.peer,
+        )
         process.call_peer(process.peer.requests.submit_key_orders, [order])
         process.request_flush()
         simulation.wait_until(lambda: server.keyring.sequence, TIMEOUT_SECONDS, "the order")

@@ -37,8 +37,8 @@ def test_voters_that_miss_the_majority_of_their_cell_complete_the_quorum():
 
 def test_blocked_voters_cause_no_abort_while_they_would_not_complete_the_quorum():
     simulation, _, first_cell, second_cell = start_two_cells()
-    cut_links(simulation, second_cell[:3], second_cell[3:])
-    submit_votes(simulation, [*first_cell[:3], *second_cell[3:]])
+    cut_links(simulation, second_cell[:4], second_cell[4:])
+    submit_votes(simulation, [*first_cell[:4], *second_cell[4:]])
     simulation.scheduler.advance_time(160)
 
     assert list_abort_reasons(simulation) == []

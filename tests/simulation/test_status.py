@@ -156,7 +156,7 @@ def test_quorum_time_is_estimated_from_the_arrivals_and_causes_no_message(monkey
     assert len(estimates) == len({item.vote_count for item in progresses})
 
 
-@pytest.mark.parametrize(("server_count", "is_silent"), [(5, False), (5, True), (40, False)])
+@pytest.mark.parametrize(("server_count", "is_silent"), [(5, False), (7, True), (40, False)])
 def test_untrusted_quorum_is_reported_before_the_first_vote(server_count, is_silent):
     simulation = start_intermittent_fleet(server_count, 3 * server_count)
     quorum = get_status(simulation, 0).decision_quorum

@@ -55,8 +55,8 @@ def test_recovery_waits_for_the_decisions_that_a_phone_has_announced():
 
 
 def test_recovery_waits_for_the_decisions_that_another_survivor_is_fetching():
-    phone, lost_servers = 5, range(2, 5)
-    simulation = start_network([build_member(i, is_intermittent=i == phone) for i in range(6)])
+    phone, lost_servers = 7, range(2, 7)
+    simulation = start_network([build_member(i, is_intermittent=i == phone) for i in range(8)])
     simulation.stop_peers([0, 1])
     run_round(simulation, [*lost_servers, phone])
     simulation.stop_peers(lost_servers)

@@ -203,10 +203,10 @@ def test_half_of_the_old_holders_prove_no_absence_if_one_has_rolled_back():
 
 
 def test_quorum_is_completed_by_the_offline_voters_of_a_partly_connected_holder():
-    simulation, (holder, *servers), phones = start_fleet(3, 11, outbound_only_count=2)
+    simulation, (holder, *servers), phones = start_fleet(3, 14, outbound_only_count=4)
     simulation.stop_peers(servers)
     cut_links(simulation, [holder], servers + phones[6:])
-    admit_votes(simulation, [holder, 3, 4, *phones[:6]])
+    admit_votes(simulation, [holder, 3, 4, 5, 6, *phones[:6]])
     simulation.stop_peers(phones[:6])
     start_peers(simulation, servers)
     submit_votes(simulation, servers + phones[6:])

@@ -29,6 +29,7 @@ from tallynet.cluster.processes import STOP_TIMEOUT_SECONDS, stop_cluster
 from tallynet.cluster.roster_file import read_roster
 from tallynet.cluster.status import PeerReport, collect_cluster_status
 from tallynet.cluster.table import DEFAULT_ENCODING
+from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
@@ -40,7 +41,7 @@ from tallynet.runtime.documents import encode_document
 DEFAULTS = Settings()
 MAX_LISTED_NAME_COUNT = 20
 # With fewer, one failure and one restart can stop the network. See docs/guarantees.md.
-MIN_ADVISED_ACCEPTOR_COUNT = 5
+MIN_ADVISED_ACCEPTOR_COUNT = 7
 
 
 @click.group()
@@ -309,7 +310,7 @@ def _describe_acceptors(entries: list[roster.RosterEntry], settings: Settings) -
     holder_count = sum(entry.is_dialable for entry in always_on)
     click.echo(
         f"Intermittent: {len(entries) - count}. Always on: {count}, of which "
-        f"{compute_share(count, settings.quorum_percent)} must run for a decision, and "
+        f"{count_decision_quorum(count, settings.quorum_percent)} must run for a decision, and "
         f"{holder_count} can hold votes. A round needs "
         f"{format_count(compute_share(len(entries), settings.quorum_percent), 'vote')}."
     )

@@ -1,9 +1,10 @@
 """Quorums under the restart-rollback fault model.
 
-Paxos needs every quorum to contain a member that remembers what an earlier quorum did. A member
-that has restarted may have an old disk and cannot tell, so a quorum grows by one for each such
-member, up to the number of rollbacks that the instance tolerates. What remains after removing the
-rolled-back members is then still a majority.
+Paxos needs every quorum to contain a member that remembers what an earlier quorum did. So a quorum
+is half of the members, rounded up, plus one for each responder that may have been rolled back, up
+to the number of rollbacks that the instance tolerates. A member that has restarted may have been.
+So may one that reports nothing: a resumed machine snapshot, or a second process with one key.
+Two quorums then share more members than can have forgotten. See journal/decisions/quorum-size.md.
 """
 
 import enum
@@ -12,6 +13,36 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+
+
+def compute_share(count: int, percent: int) -> int:
+    """Return ceil(count * percent / 100) in integer arithmetic, so that all peers agree on it."""
+    return (count * percent + 99) // 100
+
+
+def count_required_members(
+    member_count: int, restarted_count: int = 0, rollback_tolerance: int = 1
+) -> int:
+    """Return the size of a quorum without wiped members, of which `restarted_count` restarted."""
+    # One member cannot tolerate an undetected rollback, and three only by tolerating no failure.
+    undetected_count = 0 if member_count in (1, 3) else 1
+    return (member_count + 1) // 2 + min(restarted_count + undetected_count, rollback_tolerance)
+
+
+def count_decision_quorum(acceptor_count: int, quorum_percent: int) -> int:
+    """Return how many of `acceptor_count` peers a decision or a certificate needs."""
+    share = compute_share(acceptor_count, quorum_percent)
+    return max(share, count_required_members(acceptor_count))
+
+
+def count_required_confirmations(peer_count: int, acceptor_count: int, vote_quorum: int) -> int:
+    """Return how many of `peer_count` peers must confirm a decided round.
+
+    Two such sets share more peers than there are acceptors, and so an intermittent one, which a
+    rollback of all servers does not reach. The result is at most `vote_quorum`, so that a round
+    needs no more peers to confirm than to vote. That limit binds from a fifth of acceptors on.
+    """
+    return min((peer_count + acceptor_count) // 2 + 1, vote_quorum)
 
 
 class AcceptorStatus(enum.Enum):
@@ -61,9 +92,9 @@ class QuorumRule:
     servers: PeerSet = NO_PEERS  # the members that accept connections; all if it is empty
 
     def count_spare(self, responders: Responders) -> int:
-        """Return how many of `responders` could be wiped or lost while the rest are a majority."""
-        margin = min(len(responders.restarted), self.rollback_tolerance)
-        return len(responders.members & self.members) - (len(self.members) // 2 + 1) - margin
+        """Return how many of `responders` could be wiped or lost while the rest are a quorum."""
+        required_count = self._count_required(len(responders.restarted))
+        return len(responders.members & self.members) - required_count
 
     def is_quorum(self, responders: Responders, unreachable: PeerSet) -> bool:
         """Return whether `responders` suffice.
@@ -75,15 +106,17 @@ class QuorumRule:
         replied = responders.members & self.members
         if len(replied) < self.minimum_count:
             return False
-        majority = len(self.members) // 2 + 1
         with_disk = replied - responders.wiped
         restarted_count = len(with_disk & responders.restarted)
-        if len(with_disk) - restarted_count >= majority:
+        if len(with_disk) - restarted_count >= self._count_required(0):
             return True
         if replied == self.members and len(replied - with_disk) <= self.wipe_tolerance:
             return True
-        required_count = majority + min(restarted_count, self.rollback_tolerance)
+        required_count = self._count_required(restarted_count)
         return len(with_disk) >= required_count and self.members <= replied | unreachable
+
+    def _count_required(self, restarted_count: int) -> int:
+        return count_required_members(len(self.members), restarted_count, self.rollback_tolerance)
 
 
 class RecoveryRule(QuorumRule):

@@ -9,7 +9,7 @@ from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Final
 from tallynet.protocol.records.serialization import decode_value
-from tallynet.simulation.chain import compute_minimum
+from tallynet.simulation.chain import compute_acceptor_quorum
 from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
@@ -68,9 +68,10 @@ class FaultBounds:
         peers &= acceptors
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
         restarted_count = sum(not self._is_fresh(peer, height) for peer in with_disk)
-        margin = min(restarted_count, self._compute_fleet_tolerance(height))
+        suspect_count = restarted_count + (len(acceptors) not in (1, 3))
+        margin = min(suspect_count, self._compute_fleet_tolerance(height))
         return peers == acceptors or (
-            len(with_disk) >= len(acceptors) // 2 + 1 + margin
+            len(with_disk) >= (len(acceptors) + 1) // 2 + margin
             and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
 
@@ -81,7 +82,8 @@ class FaultBounds:
         for decision_hash, acceptors in ledger.decision_acceptors.items():
             remaining = chain.get_acceptors(height) - ledger.removed_peers[decision_hash]
             is_chosen = len(acceptors) >= chain.compute_decision_quorum(height)
-            if is_chosen and len(peers & remaining) < compute_minimum(len(remaining), percent):
+            quorum = compute_acceptor_quorum(len(remaining), percent)
+            if is_chosen and len(peers & remaining) < quorum:
                 return False
         return True
 
@@ -122,8 +124,8 @@ class FaultBounds:
                 yield cell.rule.members, max(1, len(cell.holders) // 10)
 
     def _compute_fleet_tolerance(self, height: int) -> int:
-        majority = len(self._chain.get_acceptors(height)) // 2 + 1
-        return max(1, self._chain.compute_decision_quorum(height) - majority)
+        half = (len(self._chain.get_acceptors(height)) + 1) // 2
+        return max(1, self._chain.compute_decision_quorum(height) - half)
 
     def _forget_settled_heights(self) -> None:
         """Losses stop counting once every member has the decision and its labels on disk again."""

@@ -20,6 +20,16 @@ def compute_minimum(count: int, percent: int) -> int:
     return next(number for number in range(count + 1) if 100 * number >= percent * count)
 
 
+def compute_majority(count: int) -> int:
+    """Return the lowest size at which two sets of `count` peers share two, or one of under 4."""
+    shared_count = 2 if count >= 4 else 1
+    return next(size for size in range(1, count + 2) if 2 * size - count >= shared_count)
+
+
+def compute_acceptor_quorum(acceptor_count: int, percent: int) -> int:
+    return max(compute_minimum(acceptor_count, percent), compute_majority(acceptor_count))
+
+
 class Chain:
     def __init__(self, environment: Environment) -> None:
         self.on_decision: list[Callable[[Decision], None]] = []
@@ -68,7 +78,9 @@ class Chain:
         return self._acceptors[height]
 
     def compute_decision_quorum(self, height: int) -> int:
-        return compute_minimum(len(self.get_acceptors(height)), self._settings.quorum_percent)
+        return compute_acceptor_quorum(
+            len(self.get_acceptors(height)), self._settings.quorum_percent
+        )
 
     def is_decision_quorum(self, peers: PeerSet, height: int) -> bool:
         return len(peers & self.get_acceptors(height)) >= self.compute_decision_quorum(height)

@@ -13,6 +13,7 @@ from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.dispersal import Admission, StoreFragments
 from tallynet.protocol.messages.history import Decided
 from tallynet.simulation.bounds import FaultBounds
+from tallynet.simulation.chain import compute_majority
 from tallynet.simulation.divergence import start_diverged_process
 from tallynet.simulation.frames import FAULT_TYPES, get_fault_type
 from tallynet.simulation.ledger import CORRUPT_FRAGMENT
@@ -322,7 +323,7 @@ class FaultInjector:
         quorum = simulation.chain.compute_decision_quorum(epoch.height)
         trigger, cell = self._random.choice(_SPLIT_TRIGGERS), epoch.layout.get_cell(node.index)
         if cell is not None and trigger is not Decided:
-            members, quorum = list(cell.holders), len(cell.holders) // 2 + 1
+            members, quorum = list(cell.holders), compute_majority(len(cell.holders))
         acceptors = self._random.sample(members, quorum)
         snapshots = {peer: simulation.nodes[peer].storage.copy_contents() for peer in acceptors}
         cut = self._start_split(set(members).difference(acceptors))

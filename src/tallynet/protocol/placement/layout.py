@@ -16,7 +16,7 @@ from functools import cached_property, lru_cache
 import numpy as np
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import QuorumRule
+from tallynet.consensus.quorum import QuorumRule, count_decision_quorum
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.placement.placement import (
     PROPOSER_COUNT,
@@ -26,7 +26,6 @@ from tallynet.protocol.placement.placement import (
     count_required_fragments,
     mix_integers,
 )
-from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
@@ -390,8 +389,10 @@ class Layout:
 
 
 def build_fleet_rule(settings: Settings, members: PeerSet) -> QuorumRule:
-    quorum, half = compute_share(len(members), settings.quorum_percent), len(members) // 2
-    return QuorumRule(members, max(1, quorum - half - 1), quorum, wipe_tolerance=half)
+    """It tolerates as many rollbacks as the decision quorum exceeds half of the acceptors."""
+    quorum = count_decision_quorum(len(members), settings.quorum_percent)
+    rollback_tolerance = max(1, quorum - (len(members) + 1) // 2)
+    return QuorumRule(members, rollback_tolerance, quorum, wipe_tolerance=len(members) // 2)
 
 
 def _swap_unavailable(peers: Indices, count: int, is_available: Mask) -> Indices:

@@ -11,17 +11,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import compute_share as compute_share
+from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.genesis import Genesis, Member, Removal, Settings
 from tallynet.protocol.members import PackedMembers
 from tallynet.protocol.records.uplinks import NO_RATES, Rates, merge_rates
 
 _NO_JOINS = PackedMembers.pack_members(())
-
-
-def compute_share(count: int, percent: int) -> int:
-    """Return ceil(count * percent / 100) in integer arithmetic, so that all peers agree on it."""
-    return (count * percent + 99) // 100
 
 
 class _MembersByIndex(Mapping[int, Member]):
@@ -177,7 +174,7 @@ class Registry:
 
     def compute_decision_quorum(self, settings: Settings) -> int:
         """Return how many acceptors a decision needs."""
-        return compute_share(len(self.acceptors), settings.quorum_percent)
+        return count_decision_quorum(len(self.acceptors), settings.quorum_percent)
 
     def find_shortfall(self, participants: PeerSet, settings: Settings) -> str | None:
         """Return why `participants` cannot make a round final, or None if they can."""

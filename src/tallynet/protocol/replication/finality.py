@@ -3,7 +3,8 @@
 With intermittent peers, the acceptors can be a minority of the registry. A round that they have
 decided is therefore *unconfirmed*, and hidden from clients, until two further phases have ended:
 
-1. A majority of all registered peers has fsynced the decision and its labels.
+1. A majority of all registered peers, plus half of the acceptors, has fsynced the decision and its
+   labels.
 2. A quorum of the acceptors has fsynced that fact. So the poll that answers a new process finds
    out whether any peer can have served the round.
 
@@ -14,7 +15,7 @@ import math
 from functools import partial
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.consensus.quorum import AcceptorStatus, count_required_confirmations
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import count_recent_removals
 from tallynet.protocol.environment.disk import Disk
@@ -176,7 +177,7 @@ class Finality:
         maximum_count = registry.compute_quorum(self._identity.settings)
         if removals.has_later_joins and 2 * maximum_count == peer_count:
             maximum_count = len(registry.members)
-        return min(peer_count // 2 + 1, maximum_count)
+        return count_required_confirmations(peer_count, len(registry.acceptors), maximum_count)
 
     def _handle_sync(self, decision: Decision, state: ConfirmationState) -> None:
         if decision is self._decision:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import RecoveryRule, Responders
+from tallynet.consensus.quorum import RecoveryRule, Responders, count_decision_quorum
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -305,7 +305,7 @@ class Proposer:
         decision, acceptors = decode_proposal(entry).decision, self._epoch.registry.acceptors
         if (remaining := acceptors - collect_indices(decision.removals)) == acceptors:
             return True
-        quorum = compute_share(len(remaining), self._settings.quorum_percent)
+        quorum = count_decision_quorum(len(remaining), self._settings.quorum_percent)
         informed = message.reply.responders.members & remaining
         return message.poll_number == CHOSEN_POLL_NUMBER and len(informed) >= quorum
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Incarnations
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.consensus.quorum import QuorumRule, RecoveryRule
+from tallynet.consensus.quorum import QuorumRule, RecoveryRule, count_decision_quorum
 from tallynet.formatting import format_count
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
@@ -25,7 +25,6 @@ from tallynet.protocol.records.decision import (
 )
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.ledger import release_batches
-from tallynet.protocol.records.registry import compute_share
 
 RECOVERY_REASON = "the operator has recovered the network without a quorum"
 QUORUM_REFUSAL = "the network has a quorum"
@@ -63,7 +62,7 @@ class Recovery:
         if is_new := plan != self._plan or not self.is_active:
             fleet_rule = self._epoch.layout.fleet_rule
             members = fleet_rule.members - plan.lost_peers
-            quorum = compute_share(len(members), self._settings.quorum_percent)
+            quorum = count_decision_quorum(len(members), self._settings.quorum_percent)
             self.rule = RecoveryRule(members, 0, quorum, servers=fleet_rule.servers & members)
             self._plan, self.obstacle = plan, ""
         self._expiry = self._clock.now + ORDER_LEASE_SECONDS

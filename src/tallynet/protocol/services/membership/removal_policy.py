@@ -13,7 +13,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
-from tallynet.consensus.quorum import Responders
+from tallynet.consensus.quorum import Responders, count_decision_quorum
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import RecentRemovals, count_recent_removals
@@ -221,7 +221,7 @@ class RemovalPolicy:
             return ""
         acceptors = (self._registry.acceptors - peers) | joined
         remaining = fleet.reachable & acceptors
-        quorum = compute_share(len(acceptors), self._settings.quorum_percent)
+        quorum = count_decision_quorum(len(acceptors), self._settings.quorum_percent)
         if len(remaining) < quorum:
             count = format_count(len(remaining), "reachable peer")
             return f"{count} would remain, and the quorum would be {quorum:,}"
