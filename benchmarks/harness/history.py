@@ -15,7 +15,13 @@ import msgspec
 import numpy as np
 
 from benchmarks.harness.variants import SCHEDULED, VARIANT_COUNT
-from benchmarks.harness.workload import LATE_START_ACTIONS, Workload, compute_quorum, get_own_cohort
+from benchmarks.harness.workload import (
+    LATE_START_ACTIONS,
+    Workload,
+    compute_acceptor_quorum,
+    compute_quorum,
+    get_own_cohort,
+)
 from benchmarks.workloads import load_workload
 
 Event = dict[str, Any]
@@ -122,7 +128,7 @@ class History:
 
     def has_acceptor_quorum(self, round_number: int, peers: set[int]) -> bool:
         acceptors = self.get_registered_peers(round_number) - self.workload.intermittent_peers
-        return len(peers & acceptors) >= compute_quorum(len(acceptors))
+        return len(peers & acceptors) >= compute_acceptor_quorum(len(acceptors))
 
     @cached_property
     def _replies(self) -> dict[tuple[str, int | None], list[Exchange]]:

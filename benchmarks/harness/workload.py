@@ -149,6 +149,11 @@ def compute_quorum(peer_count: int) -> int:
     return (3 * peer_count + 4) // 5
 
 
+def compute_acceptor_quorum(acceptor_count: int) -> int:
+    """Two sets of 60% share two peers at every size from 4 on, except for 3 of 5."""
+    return 4 if acceptor_count == 5 else compute_quorum(acceptor_count)
+
+
 def get_own_cohort(peer: int) -> str:
     """A peer that joins or leaves has its own cohort, so each record shows if it is registered."""
     return f"peer-{peer}"

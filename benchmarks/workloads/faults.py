@@ -10,6 +10,7 @@ from benchmarks.harness.workload import (
     DAMAGE_ACTIONS,
     Fault,
     Workload,
+    compute_acceptor_quorum,
     compute_quorum,
     generate_mobile_links,
     get_own_cohort,
@@ -68,7 +69,7 @@ def build_partition_heal(peer_count: int, seed: int) -> Workload:
 
 def build_split_at_quorum(peer_count: int, seed: int) -> Workload:
     """Partitions whose larger side is exactly the quorum, so it needs every one of its peers."""
-    peers, quorum = shuffle_peers(peer_count, seed), compute_quorum(peer_count)
+    peers, quorum = shuffle_peers(peer_count, seed), compute_acceptor_quorum(peer_count)
     faults = [
         Fault(1, "partition", peers[: peer_count - quorum], duration_seconds=DOWNTIME_SECONDS),
         Fault(2, "partition", peers[quorum:], HALF, duration_seconds=UNTIL_END_SECONDS),

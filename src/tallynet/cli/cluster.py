@@ -317,8 +317,7 @@ def _describe_acceptors(entries: list[roster.RosterEntry], settings: Settings) -
     if holder_count < MIN_ADVISED_ACCEPTOR_COUNT:
         click.echo(
             f"Warning: with under {MIN_ADVISED_ACCEPTOR_COUNT} always-on peers that accept "
-            "connections, one or two failures can stop the network, and one or two lost disks "
-            "can lose old tallies.",
+            "connections, two failures can stop the network, or cost it old tallies.",
             err=True,
         )
 
