@@ -383,3 +383,15 @@ def test_phone_that_the_final_decision_registers_is_ready_only_after_its_confirm
     assert simulation.chain.finals[1].joins == (node.member,)
     assert node.process is None
     assert get_status(simulation, 0).progress.confirmation_count == len(SERVERS) + 1
+
+
+def test_phones_without_the_first_result_cannot_confirm_a_second_one():
+    """disk-1. The second simulation is the history after a rollback of every server."""
+    first, uninformed = decide_round(start_fleet(16, 3), 3), list(range(3, 16))
+    while list_final_rounds(first) == {0}:
+        visit_until_ready(first, [uninformed.pop()])
+
+    second = decide_round(start_fleet(16, 3), 3)
+    visit_until_ready(second, uninformed)
+
+    assert list_final_rounds(second) == {0}
