@@ -18,13 +18,13 @@ Incarnations travel with promises and with `FreshnessRequest`s, since a poll ski
 had confirmed a process, and the next, which could not reach it, named its predecessor. So a poll now leaves them with the acceptors. They are named for up to
 10 acceptors. With more, any two quorums of the fleet share at least 3, and naming 40,000 would take 400 KB.
 
-## What remains
+## Snapshots and cells
 
-- A resumed snapshot of a machine's memory has the incarnation, the nonce and the boot record of its original. It is the same process
-  as far as it or any peer can tell. `test_machine_snapshot_is_resumed_while_the_peer_that_remembers_is_down` is expected to fail.
-- Two duplicated keys are two rollbacks, which is beyond the bound of a small network.
-- Among over 10 acceptors, two majorities of a cell can still share only the duplicated key. That can lose an acknowledged vote, but not
-  fork the chain. It was not tried.
+A resumed snapshot of a machine's memory has the incarnation, the nonce and the boot record of its original, so names do not help. Nor did they among over
+10 acceptors, where two majorities of a cell could share only the duplicated key. From four members on, [two quorums now share at least two](../decisions/quorum-size.md).
+`test_machine_snapshot_is_resumed_while_the_peers_that_remember_are_down` fails for five peers without that.
+
+Three members cannot tolerate a snapshot, and two duplicated keys are two rollbacks.
 
 ## Cost
 

@@ -23,11 +23,11 @@ before that is not safe, like one that was running in the snapshot.
 
 Peers that are ready now report such a stall as `no_quorum` once the round has a vote, with the numbers of restarted and wiped peers.
 
-## What remains
+## Reboots
 
-After a reboot, or in a new container, there is no proof. The disk is then byte for byte what a rollback of its volume would give, and
-with 3 of 4 peers that rollback must stop the network. `cluster recover` removes the dead peer. `test_three_of_four_continue_after_a_reboot`
-is expected to fail.
+After a reboot, or in a new container, there is no proof. We concluded that 3 of 4 peers must then stop, since the disk is byte for byte what a rollback
+would give. That was wrong: two sets of 3 of 4 share two peers, so one rollback is safe. The [new quorum rule](../decisions/quorum-size.md) lets the decision
+quorum of four or more go on after any number of reboots (`test_decision_quorum_continues_after_reboots`). For 2 of 3 it is impossible.
 
 ## Cost
 
