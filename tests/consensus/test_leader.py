@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from tallynet.consensus.leader import Leader
-from tallynet.consensus.messages import Accept, Ballot, Log, Reply
+from tallynet.consensus.messages import Accept, Ballot, Log, Reply, compute_digest
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import QuorumRule, Responders
 
@@ -11,8 +11,11 @@ OLDEST, OLD, BALLOT, HIGHER = (Ballot(counter, 0, 0) for counter in (1, 2, 3, 4)
 RULE = QuorumRule(PeerSet.from_indices(range(4)), rollback_tolerance=1)
 
 
-def deliver_reply(leader, peers, ballot=BALLOT, **fields):
-    leader.handle_reply(Reply(ballot, Responders(PeerSet.from_indices(peers)), **fields))
+def deliver_reply(leader, peers, ballot=BALLOT, length=0, newer_log=None, **fields):
+    members, digest = PeerSet.from_indices(peers), compute_digest(leader.entries[:length])
+    if newer_log is not None:
+        fields |= {"log_ids": ((newer_log.log_id, members),), "newer_logs": (newer_log,)}
+    leader.handle_reply(Reply(ballot, Responders(members), length, digest, **fields))
     leader.check_quorums(NO_PEERS)
 
 

@@ -219,7 +219,13 @@ SEEDED_BUGS = {
     ),
     "rolled_back_disk_is_trusted": SeededBug(
         _FORK_CHECKS,
-        [Patch(QuorumRule.is_quorum, "_count_required(restarted_count)", "_count_required(0)")],
+        [
+            Patch(
+                count_required_members,
+                "min(restarted_count + undetected_count,",
+                "min(undetected_count,",
+            )
+        ],
         is_split_history,
     ),
     "wiped_member_is_counted": SeededBug(
@@ -255,7 +261,7 @@ SEEDED_BUGS = {
     ),
     "leader_ignores_accepted_logs": SeededBug(
         _FORK_CHECKS,
-        [Patch(Leader.handle_reply, "self._newest_log = reply.newer_log", "pass")],
+        [Patch(Leader.handle_reply, "self._promises = self._promises.merge(reply)", "pass")],
         is_split_history,
     ),
     "proposer_replaces_an_accepted_decision": SeededBug(
@@ -264,7 +270,7 @@ SEEDED_BUGS = {
             Patch(
                 Proposer._handle_reply,
                 "handle_reply(message.reply)",
-                "handle_reply(message.reply.__replace__(newer_log=None))",
+                "handle_reply(message.reply.__replace__(log_ids=(), newer_logs=()))",
             ),
         ],
         is_split_history,

@@ -6,7 +6,7 @@ import math
 import pytest
 from msgspec import structs
 
-from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
+from tallynet.consensus.messages import Accept, Ballot, Log, Prepare, compute_digest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.retries import MAX_REDIRECTION_COUNT
@@ -22,7 +22,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import ClosedSetReply, RestoreRequest
 from tallynet.protocol.placement import layout
-from tallynet.protocol.records.cell_log import CellEntry, compute_log_hash
+from tallynet.protocol.records.cell_log import CellEntry
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 from tallynet.simulation.frames import get_fault_type
@@ -91,7 +91,7 @@ def test_cell_leader_notices_a_higher_ballot_while_it_waits_for_receipts():
     simulation = start_network(3)
     leader = get_status(simulation, 0).cell_leader
     competing_leader, holder = (peer for peer in range(3) if peer != leader)
-    prepare = Prepare(Ballot(100, competing_leader, 0), (NO_BALLOT, 0))
+    prepare = Prepare(Ballot(100, competing_leader, 0), Log().log_id)
     deliver_message(simulation, competing_leader, holder, CellRequest(2, prepare))
 
     assert len(run_round(simulation, range(3)).counted) == 3
@@ -238,7 +238,7 @@ def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_
     peer.handle_message(
         1, peer.tag_message(CellRequest(2, Accept(Ballot(100, 1, 0), 0, logs[0]))), now
     )
-    log_hash = compute_log_hash(logs[adopted_voter])
+    log_hash = compute_digest(logs[adopted_voter])
     peer.handle_message(
         2, peer.tag_message(CellRequest(2, LogReference(Ballot(101, 2, 0), 1, log_hash))), now
     )

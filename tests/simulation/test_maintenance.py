@@ -126,7 +126,7 @@ def test_restored_holder_that_has_promised_a_later_ballot_gets_the_log_from_an_i
     simulation.network.lost_types = {CellLogReply, CellRequest}
     simulation.wait_until(lambda: process.peer.is_ready, TIMEOUT_SECONDS, "the start")
     # The standby has led for a moment, and only this holder has its Prepare.
-    prepare = Prepare(Ballot(9, standby, 0), Log().version)
+    prepare = Prepare(Ballot(9, standby, 0), Log().log_id)
     deliver_message(simulation, standby, holder, CellRequest(epoch.height, prepare))
     simulation.network.lost_types = set()
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tallynet.consensus.messages import NO_BALLOT, Accept, Ballot, Prepare
+from tallynet.consensus.messages import Accept, Ballot, Log, Prepare
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.cell_log import CellRequest
@@ -224,7 +224,7 @@ def test_preempted_leader_sends_its_view_again():
     holder, *others = (voter for voter in voters if voter not in (leader, rival))
     admit_votes(simulation, others)
     simulation.scheduler.advance_time(3)
-    prepare = CellRequest(2, Prepare(Ballot(100, rival, 0), (NO_BALLOT, 0)))
+    prepare = CellRequest(2, Prepare(Ballot(100, rival, 0), Log().log_id))
     for peer in (holder, *others):
         deliver_message(simulation, rival, peer, prepare)
     views = record_messages(simulation, CellView)

@@ -57,7 +57,7 @@ def test_promise_with_a_malformed_log_is_a_protocol_error(entries):
     epoch = simulation.chain.epoch
     process = simulation.nodes[next(epoch.layout.iterate_proposers(epoch.height))].process
     ballot = process.peer._attempt.fleet_acceptor.state.promised
-    reply = Reply(ballot, newer_log=Log(ballot, entries))
+    reply = Reply(ballot, newer_logs=(Log(ballot, entries),))
     poll_number = process.peer._attempt._proposer._poll_number
     message = RelayReply(epoch.height, 0, False, reply, PeerSet(), True, poll_number=poll_number)
     with pytest.raises(RemoteProtocolError, match="exactly one proposal"):

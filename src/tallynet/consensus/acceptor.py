@@ -19,17 +19,25 @@ def apply_request(
     if ballot < state.promised:
         return state, Reply(ballot, higher_ballot=state.promised)
     if isinstance(request, Prepare):
-        newer_log = state.log if state.log.version > request.known_version else None
-        return AcceptorState(ballot, state.log), Reply(ballot, responder, newer_log=newer_log)
+        log, known = state.log, request.known_log
+        reply = Reply(
+            ballot,
+            responder,
+            log_ids=((log.log_id, responder.members),) if log.entries else (),
+            newer_logs=(log,) if log.version >= known.version and log.log_id != known else (),
+        )
+        return AcceptorState(ballot, log), reply
     log = _extend_log(state.log, request)
-    length = len(log.entries) if log.ballot == ballot else 0
-    return AcceptorState(ballot, log), Reply(ballot, responder, length)
+    accepted = log if log.ballot == ballot else Log()
+    reply = Reply(ballot, responder, len(accepted.entries), accepted.digest)
+    return AcceptorState(ballot, log), reply
 
 
 def _extend_log(log: Log, accept: Accept) -> Log:
     """Return `log` itself if `accept` adds nothing or would leave a gap."""
     # Entries of another ballot may differ from the leader's, so they are replaced as a whole.
-    prefix = log.entries if log.ballot == accept.ballot else ()
-    if accept.start <= len(prefix) < accept.start + len(accept.entries):
-        return Log(accept.ballot, prefix[: accept.start] + accept.entries)
+    # Those of this ballot stay, also if its leader is resumed from a snapshot and sends others.
+    prefix = log if log.ballot == accept.ballot else Log(accept.ballot)
+    if 0 <= (known_count := len(prefix.entries) - accept.start) < len(accept.entries):
+        return prefix.append_entries(accept.entries[known_count:])
     return log

@@ -115,6 +115,17 @@ class QuorumRule:
         required_count = self._count_required(restarted_count)
         return len(with_disk) >= required_count and self.members <= replied | unreachable
 
+    def excludes_commit(self, peers: PeerSet, responders: Responders, resumed_peer: int) -> bool:
+        """Return whether an entry that only `peers` of `responders` report is never committed.
+
+        Silent and wiped members may have it too. So may `resumed_peer`, which is known to have been
+        rolled back, and the restarted ones, within the remaining tolerance.
+        """
+        resumed = PeerSet.from_indices([resumed_peer])
+        lacking = (responders.members & self.members) - responders.wiped - peers - resumed
+        forgetting_count = min(len(lacking & responders.restarted), self.rollback_tolerance - 1)
+        return len((self.members | resumed) - lacking) + forgetting_count < self._count_required(0)
+
     def _count_required(self, restarted_count: int) -> int:
         return count_required_members(len(self.members), restarted_count, self.rollback_tolerance)
 
@@ -126,3 +137,7 @@ class RecoveryRule(QuorumRule):
         replied = responders.members & self.members
         is_complete = self.servers <= replied and self.members <= replied | unreachable
         return is_complete and len(replied) >= self.minimum_count
+
+    def excludes_commit(self, peers: PeerSet, responders: Responders, resumed_peer: int) -> bool:
+        """A recovery continues the log that most acceptors have."""
+        return True

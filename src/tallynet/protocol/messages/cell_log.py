@@ -23,7 +23,7 @@ class LogReference(Struct, frozen=True, array_like=True, tag=3):
 
     ballot: Ballot
     length: Natural
-    log_hash: bytes
+    digest: bytes
 
 
 AcceptorRequest = Request | AppendReference | LogReference
@@ -38,10 +38,10 @@ class CellReply(AttemptMessage, tag=21):
 
 
 class CellClosed(AttemptMessage, tag=22):
-    """The first `length` entries of `ballot` are committed, and they close the cell."""
+    """The `length` entries with this `digest` are committed, and they close the cell."""
 
-    ballot: Ballot
     length: Natural
+    digest: bytes
 
 
 class CellLogRequest(TallyMessage, tag=52):

@@ -46,9 +46,10 @@ class RelayReply(AttemptMessage, tag=29):
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> "RelayReply":
         responders = Responders(*map(convert_set, astuple(self.reply.responders)))
+        log_ids = tuple((log_id, convert_set(peers)) for log_id, peers in self.reply.log_ids)
         return replace(
             self,
-            reply=replace(self.reply, responders=responders),
+            reply=replace(self.reply, responders=responders, log_ids=log_ids),
             unreachable=convert_set(self.unreachable),
             evidence=self.evidence.convert_sets(convert_set),
         )

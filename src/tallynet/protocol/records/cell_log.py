@@ -95,10 +95,6 @@ def compute_entry_hash(encoded_entry: bytes) -> bytes:
     return hashlib.sha256(encoded_entry).digest()[:16]
 
 
-def compute_log_hash(entries: tuple[bytes, ...]) -> bytes:
-    return compute_entry_hash(encode_value(entries))
-
-
 def count_exclusive_holders(holder_count: int) -> int:
     """Return how many holders must know an admitted vote to exclude its voter's other vectors.
 

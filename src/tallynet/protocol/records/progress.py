@@ -41,7 +41,12 @@ def needs_always_on_votes(admitted: PeerSet, registry: Registry, settings: Setti
     return len((admitted & registry.indices) | intermittent) < registry.compute_target(settings)
 
 
-def describe_untrusted_quorum(responders: Responders) -> str:
+def describe_untrusted_quorum(responders: Responders, has_conflict: bool) -> str:
+    if has_conflict:
+        return (
+            f"{UNTRUSTED_QUORUM_PREFIX} (a server that was resumed from a snapshot has proposed "
+            "two decisions, and they cannot tell which one was chosen)"
+        )
     counts = {
         "lost, damaged, moved or restored": len(responders.wiped),
         "restarted": len(responders.restarted),

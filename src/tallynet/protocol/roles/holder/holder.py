@@ -2,7 +2,7 @@
 
 import math
 
-from tallynet.consensus.messages import NO_BALLOT, Accept, Reply, Request
+from tallynet.consensus.messages import NO_BALLOT, Accept, Reply, Request, compute_digest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
@@ -25,7 +25,6 @@ from tallynet.protocol.records.cell_log import (
     check_entries,
     compute_closed_set_checksum,
     compute_entry_hash,
-    compute_log_hash,
 )
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -111,10 +110,9 @@ class Holder:
     def handle_closed(self, sender: int, message: CellClosed) -> None:
         self.closing_time = self._clock.now
         self._clock.schedule_check(self.closing_time)
-        log = self._acceptor.state.log
-        # A log of the committing ballot or of a later one starts with the committed entries.
-        if log.ballot >= message.ballot and len(log.entries) >= message.length:
-            state = self._states.compute_state(log.entries[: message.length])
+        entries = self._acceptor.state.log.entries[: message.length]
+        if compute_digest(entries) == message.digest:
+            state = self._states.compute_state(entries)
             if state.is_closed:
                 self._store.add_closed_set(self._cell.index, state.admissions)
         else:
@@ -153,9 +151,9 @@ class Holder:
                     return Accept(ballot, start, (entry,))
                 self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
                 return None  # the request counts as lost
-            case LogReference(ballot, length, log_hash):
+            case LogReference(ballot, length, digest):
                 entries = self._acceptor.state.log.entries[:length]
-                if compute_log_hash(entries) == log_hash:
+                if compute_digest(entries) == digest:
                     return Accept(ballot, 0, entries)
                 self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)
                 return Accept(ballot, 0, ())  # a promise, whose reply has length 0

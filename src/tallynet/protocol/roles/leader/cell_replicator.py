@@ -25,7 +25,6 @@ from tallynet.protocol.records.cell_log import (
     CellState,
     check_entries,
     compute_entry_hash,
-    compute_log_hash,
 )
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -109,8 +108,8 @@ class CellReplicator:
         leader, reply = self._leader, message.reply
         if leader is None or reply.ballot != leader.ballot:
             return
-        if reply.newer_log is not None:
-            check_entries(reply.newer_log.entries, self._cell.voters)
+        for log in reply.newer_logs:
+            check_entries(log.entries, self._cell.voters)
         leader.handle_reply(reply)
         if leader.higher_ballot is not None:
             self._outbox.count_mark(Mark.CELL_LEADER_PREEMPTED)
@@ -188,9 +187,9 @@ class CellReplicator:
             self.proposed, self._has_adopted_log = CellState(leader.entries), bool(leader.entries)
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)
-                log_hash = compute_log_hash(leader.entries)
-                reference = LogReference(leader.ballot, len(leader.entries), log_hash)
-                self._send_to_holders(reference, len(leader.entries))
+                length = len(leader.entries)
+                reference = LogReference(leader.ballot, length, leader.get_digest(length))
+                self._send_to_holders(reference, length)
         if leader.commit_length <= self._applied_length:
             return
         added: Admissions = {}
@@ -199,7 +198,9 @@ class CellReplicator:
         self._applied_length = leader.commit_length
         self._ballots.reset_backoff()
         if self.committed.is_closed:
-            closed = CellClosed(self._height, leader.ballot, leader.commit_length)
+            closed = CellClosed(
+                self._height, leader.commit_length, leader.get_digest(leader.commit_length)
+            )
             for holder in self._cell.holders:
                 self._outbox.send_message(holder, closed)
         self._on_commit(added)

@@ -79,7 +79,7 @@ class LogRecovery:
         if is_covered and not pending and log.version >= self._newest_version:
             self._admissions = CellState(log.entries).admissions
             if self._highest_promise > self._read_state().promised and not self._is_aborted:
-                self._apply_request(Prepare(self._highest_promise, log.version))
+                self._apply_request(Prepare(self._highest_promise, log.log_id))
         elif log.version < self._newest_version:  # never so at an aborted height
             # This holder has promised a later ballot, so only a leader can give it the log.
             leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))

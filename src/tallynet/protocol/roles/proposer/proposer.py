@@ -229,7 +229,11 @@ class Proposer:
 
     def _start_poll(self) -> None:
         state = self._acceptor.state
-        if self._ballot is None or self._ballot < state.promised:
+        if (
+            self._ballot is None
+            or self._ballot == state.log.ballot
+            or self._ballot < state.promised
+        ):
             self._ballot, self._leader = self._ballots.create_ballot(state.promised), None
         self._ballots.delay_poll()
         rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
@@ -259,7 +263,7 @@ class Proposer:
         expected = (True, self._accept_number) if leader.entries else (False, self._poll_number)
         if (message.is_accept, message.poll_number) != expected:
             return
-        if (log := message.reply.newer_log) and not (len(log.entries) == 1 and log.entries[0]):
+        if not all(len(log.entries) == 1 and log.entries[0] for log in message.reply.newer_logs):
             raise RemoteProtocolError("an accepted log of the fleet must have exactly one proposal")
         self._refuted |= self.supervisor.unreachable & message.reply.responders.members
         was_prepared = leader.is_prepared
@@ -288,7 +292,9 @@ class Proposer:
             self._is_blocked = True
             self._polls.reset_timeout()
             self.supervisor.record_poll(has_quorum=False)
-            self.supervisor.describe_responders(leader.promised - message.unreachable)
+            self.supervisor.describe_responders(
+                leader.promised - message.unreachable, leader.has_conflict
+            )
             self._ballots.delay_ballot()
             self._abandon_ballot()
         elif leader.is_prepared and not was_prepared and leader.entries:

@@ -72,7 +72,9 @@ class Recovery:
         """Return whether the order applies after the complete poll of `leader`."""
         assert self._plan is not None
         replied, rule = leader.promised.members, self.rule
-        if self._epoch.layout.fleet_rule.is_quorum(leader.promised, unreachable):
+        fleet_rule = self._epoch.layout.fleet_rule
+        has_quorum = fleet_rule.is_quorum(leader.promised, unreachable)
+        if has_quorum and leader.select_log(fleet_rule) is not None:
             self.obstacle = QUORUM_REFUSAL
         elif running := replied & self._plan.lost_peers:
             self.obstacle = f"these peers are named as lost, but answer: {_list_peers(running)}"

@@ -185,10 +185,12 @@ class Supervisor:
         is_refuted = has_quorum and self.needs_poll
         self._poll_time = min(self._poll_time, self._clock.now) if is_refuted else math.inf
 
-    def describe_responders(self, responders: Responders) -> None:
+    def describe_responders(self, responders: Responders, has_conflict: bool) -> None:
         """Explain in the progress why `responders` are no quorum, if their number does not."""
-        if len(responders.members) >= self._quorum and (responders.restarted or responders.wiped):
-            self._quorum_reason = describe_untrusted_quorum(responders)
+        if len(responders.members) >= self._quorum and (
+            has_conflict or responders.restarted or responders.wiped
+        ):
+            self._quorum_reason = describe_untrusted_quorum(responders, has_conflict)
             self._untrusted_peers = responders.members
 
     def explain_quorum(self, find_unreachable_peers: Callable[[], PeerSet]) -> str:

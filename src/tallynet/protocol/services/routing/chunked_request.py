@@ -59,4 +59,6 @@ class ChunkedRequest:
         if not isinstance(self.head, Accept) or not self.tail:
             return self.head
         entry = b"".join([*self.head.entries, *self.tail])
-        return Accept(self.head.ballot, self.head.start, (entry,))
+        # The chunks of two proposals of one ballot can mix. Acceptors refuse an empty Accept.
+        entries = (entry,) if compute_entry_hash(entry) == self.entry_hash else ()
+        return Accept(self.head.ballot, self.head.start, entries)

@@ -211,7 +211,7 @@ class Relay:
                 self._stop_fallbacks(current)
             self._pass_on_replies(current)
             self._clock.schedule_tick()
-        elif request.ballot < current.ballot:
+        else:  # of the current ballot, only a proposer that is resumed from a snapshot awaits this
             higher_ballot = current.ballot if self._index in self._acceptors else None
             refusal = Reply(request.ballot, higher_ballot=higher_ballot)
             send_reply(
