@@ -24,6 +24,8 @@ A resumed snapshot of a machine's memory has the incarnation, the nonce and the 
 10 acceptors, where two majorities of a cell could share only the duplicated key. From four members on, [two quorums now share at least two](../decisions/quorum-size.md).
 `test_machine_snapshot_is_resumed_while_the_peers_that_remember_are_down` fails for five peers without that.
 
+A resumed leader could also [use its ballot twice](../decisions/resumed-leader.md).
+
 Three members cannot tolerate a snapshot, and two duplicated keys are two rollbacks.
 
 ## Cost

@@ -148,26 +148,26 @@ def test_network_stops_after_all_peers_are_restored_until_the_operator_recovers_
 
 
 @pytest.mark.parametrize("is_in_place", [False, True])
-def test_restored_directories_wait_for_the_peer_that_remembers(
+def test_restored_directories_wait_for_the_peers_that_remember(
     create_network, tmp_path, is_in_place
 ):
-    network = create_network(5)
+    network = create_network(6)
     back_up_peers(network, [0, 1], tmp_path)
-    network.run_round(range(5), 2, 2)
-    network.stop_peers([3, 4])
-    network.run_round(range(3), 3, 3)
-    network.stop_peers(range(3))
+    network.run_round(range(6), 2, 2)
+    network.stop_peers([4, 5])
+    network.run_round(range(4), 3, 3)
+    network.stop_peers(range(4))
     for index in (0, 1):
         restore_path(tmp_path / str(index), network.get_path(index), is_in_place)
     network.delete_records()
-    network.start_peers([0, 1, 3, 4], is_ready=False)
-    network.check_stall([0, 1, 3, 4])
+    network.start_peers([0, 1, 4, 5], is_ready=False)
+    network.check_stall([0, 1, 4, 5])
     assert "moved or restored" in network.clients[0].get_status().progress.reason
     output = network.recover(0, "--after-round=2", "--timeout=8", exit_code=1)
-    assert "these servers do not answer: 2" in output
+    assert "these servers do not answer: 2, 3" in output
 
-    network.start_peers([2])
-    assert {network.read_label(index, 3) for index in range(5)} == {3}
+    network.start_peers([2, 3])
+    assert {network.read_label(index, 3) for index in range(6)} == {3}
 
 
 def test_later_backup_is_detected_after_an_earlier_one_was_recovered(create_network, tmp_path):
@@ -211,17 +211,17 @@ def test_exported_network_continues_and_then_tolerates_a_failure(
 
 
 def test_directories_move_in_turn_while_a_server_is_dead(create_network, tmp_path):
-    network = create_network(5)
-    network.stop_peers([4])
-    for index in range(4):
+    network = create_network(7)
+    network.stop_peers([6])
+    for index in range(6):
         network.stop_peers([index])
         moved_path = network.get_path(index).rename(tmp_path / str(index))
         shutil.copytree(moved_path, network.get_path(index))
         network.start_peers([index])
-    network.run_round(range(4), 2, 2)
+    network.run_round(range(6), 2, 2)
 
 
-@pytest.mark.parametrize(("peer_count", "lost_count"), [(3, 1), (5, 2)])
+@pytest.mark.parametrize(("peer_count", "lost_count"), [(3, 1), (7, 2)])
 def test_plain_restart_does_not_stop_a_network_that_has_lost_peers(
     create_network, peer_count, lost_count
 ):
@@ -249,10 +249,10 @@ def test_first_start_needs_only_a_quorum(create_stopped_cluster):
 
 
 def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_network):
-    network = create_network(4)
+    network = create_network(3)
     assert "needs no recovery" in network.recover(0, "--after-round=1")
-    network.stop_peers([3])
-    assert "has a quorum" in network.recover(0, "--after-round=1", "--lost=3", exit_code=1)
+    network.stop_peers([2])
+    assert "has a quorum" in network.recover(0, "--after-round=1", "--lost=2", exit_code=1)
     network.stop_peers([0])
     network.simulate_reboot()
     network.start_peers([0], is_ready=False)
@@ -260,12 +260,12 @@ def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_ne
         network.clients[1].submit_vote(2, np.full(PROBE_COUNT, 2), timeout=0)
     wait_until(lambda: network.clients[1].get_status().cause == "no_quorum")
     assert "restarted: 1" in network.clients[1].get_status().progress.reason
-    options = ["--after-round=1", "--lost=3"]
-    assert "but answer: 2" in network.recover(1, *options, "--lost=2", "--timeout=8", exit_code=1)
+    options = ["--after-round=1", "--lost=2"]
+    assert "but answer: 0" in network.recover(1, *options, "--lost=0", "--timeout=8", exit_code=1)
 
     network.recover(1, *options)
-    network.run_round(range(3), 2, 2)
-    assert network.clients[0].get_status().registered_count == 3
+    network.run_round(range(2), 2, 2)
+    assert network.clients[0].get_status().registered_count == 2
 
 
 @pytest.mark.parametrize("fault", ["deleted", "damaged"])

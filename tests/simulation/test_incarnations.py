@@ -78,28 +78,28 @@ def test_original_does_not_count_as_fresh_once_its_copy_has_taken_over():
     check_round_stays_final(simulation, [0, 2])
 
 
-@pytest.mark.parametrize(
-    "origin",
-    [
-        DiskOrigin.RESTORED,
-        pytest.param(
-            DiskOrigin.UNVERIFIED,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=ViolationError,
-                reason="disk-1: a rollback of two whole volumes looks like two reboots",
-            ),
-        ),
-    ],
-)
-def test_two_of_six_are_rolled_back_while_the_peers_that_remember_are_down(origin):
-    simulation = start_with_boot_records(6)
+def roll_back_two_peers(peer_count, origin):
+    """The other peers that have round 2 stay down."""
+    simulation, uninformed = start_with_boot_records(peer_count), range(4, peer_count)
     backups = {peer: simulation.nodes[peer].storage.copy_contents() for peer in (0, 1)}
-    finish_round_without(simulation, [4, 5])
+    finish_round_without(simulation, uninformed)
     for peer, backup in backups.items():
         backup.origin = origin
         simulation.nodes[peer].replace_storage(backup)
-    check_round_stays_final(simulation, [0, 1, 4, 5])
+    check_round_stays_final(simulation, [0, 1, *uninformed])
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "origin"), [(6, DiskOrigin.RESTORED), (5, DiskOrigin.UNVERIFIED)]
+)
+def test_two_peers_are_rolled_back_while_those_that_remember_are_down(peer_count, origin):
+    roll_back_two_peers(peer_count, origin)
+
+
+def test_simulator_detects_two_rollbacks_of_six_volumes():
+    """They look like two reboots, and exceed the bound."""
+    with pytest.raises(ViolationError, match="catch_up"):
+        roll_back_two_peers(6, DiskOrigin.UNVERIFIED)
 
 
 def test_all_directories_are_restored_on_other_hosts():
