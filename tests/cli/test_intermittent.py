@@ -31,12 +31,12 @@ def create_network(directory, ports, always_on_count, peer_count):
     return run_command("cluster", "init", directory / "network", *options)
 
 
-@pytest.mark.parametrize(("always_on_count", "decision_quorum"), [(4, 3), (5, 3)])
+@pytest.mark.parametrize(("always_on_count", "decision_quorum"), [(4, 3), (5, 4), (7, 5)])
 def test_init_describes_the_always_on_peers(tmp_path, free_ports, always_on_count, decision_quorum):
     output = create_network(tmp_path, free_ports, always_on_count, 10)
     assert f"Always on: {always_on_count}, of which {decision_quorum} must run" in output
     assert "A round needs 6 votes" in output
-    assert ("Warning" in output) is (always_on_count < 5)
+    assert ("Warning" in output) is (always_on_count < 7)
 
 
 @pytest.mark.parametrize("options", [(), ("--host", "127.0.0.1")])

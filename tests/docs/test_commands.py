@@ -7,7 +7,7 @@ def test_readme_starts_and_stops_a_network(run_script):
     # .ci/run runs the block of `scripts/demo` and `scripts/test`.
     scripts = [code for language, code in read_code_blocks("README.md") if language == "sh"]
     output = run_script("".join(code for code in scripts if not code.startswith("scripts/")))
-    assert "5 ready" in output
+    assert "7 ready" in output
 
 
 def test_tutorial_commands_print_the_documented_output(run_script):
