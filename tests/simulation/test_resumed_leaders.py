@@ -129,11 +129,10 @@ def test_resumed_cell_leader_acknowledges_no_vote_after_the_close_of_its_origina
     deliver_without_replies(simulation, ballot.peer, dict.fromkeys(others[:2], request))
 
     submit_votes(simulation, others[:1])
-    simulation.scheduler.advance_time(3)
+    simulation.wait_for_answers(TIMEOUT_SECONDS)
 
-    assert simulation.chain.epoch.height == height
-    assert simulation.clients[others[0]].is_waiting
-    assert {read_state(simulation, peer, CELL_LOG).log.entries for peer in range(4)} == {(close,)}
+    assert not simulation.chain.decisions[height - 1].outcome.batch.voters
+    assert others[0] in run_round(simulation, range(4)).counted
 
 
 def test_chunks_of_two_proposals_of_one_ballot_are_no_proposal():
