@@ -191,7 +191,7 @@ def test_phone_may_use_only_the_fields_that_its_own_vote_needs():
             },
         ),
         (relay_reply, {"reply": Reply(ballot, higher_ballot=Ballot(2**61, PHONE, 0))}),
-        (relay_reply, {"reply": Reply(ballot, newer_log=Log(ballot, (b"proposal",)))}),
+        (relay_reply, {"reply": Reply(ballot, newer_logs=(Log(ballot, (b"proposal",)),))}),
     ]
     for message, values in forbidden_values:
         assert peer._authorizer.is_authorized(PHONE, message), message
