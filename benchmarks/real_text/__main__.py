@@ -35,7 +35,7 @@ def main() -> None:
 @directory_argument
 @workers_option
 @click.option("--seed", "seeds", multiple=True, default=(11, 12, 13), help="Repeatable.")
-@click.option("--learners", "peer_count", default=100, help="Real ones; each needs 400 MB.")
+@click.option("--learners", "peer_count", default=100, help="Real ones, of 400 MB; 0 runs no peer.")
 def compare_methods(
     directory: Path, worker_count: int, seeds: tuple[int, ...], peer_count: int
 ) -> None:
@@ -64,7 +64,8 @@ def compare_methods(
         f"real-peers-{peer_count}": functools.partial(run_learners, fleets[0], peer_count),
         "real-peers-all": functools.partial(replay_votes, fleets[0]),
     }
-    write_report(results, [fleets[0].get_arrays(*run) for run in runs.items()], directory)
+    traffic = [fleets[0].get_arrays(*run) for run in runs.items() if peer_count]
+    write_report(results, traffic, directory)
     click.echo(f"Report: {directory / 'report.html'}")
 
 

@@ -127,7 +127,7 @@ def write_report(results: Results, runs: list[State], directory: Path) -> None:
     (directory / "report.png").write_bytes(image.getvalue())
     (directory / "report.html").write_text(
         _PAGE_START.replace("IMAGE", base64.b64encode(image.getvalue()).decode())
-        + "".join(_format_table(title, rows) for title, rows in tables.items()),
+        + "".join(_format_table(title, rows) for title, rows in tables.items() if rows),
         encoding="utf-8",
     )
 

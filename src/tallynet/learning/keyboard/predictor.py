@@ -34,7 +34,9 @@ TABLE_KEYS = (
     ("private", PRIVATE_ORDER),
 )
 FEATURE_COUNT = 1 + 2 * len(SOURCES)
-OFFSET_PRECISION = 2.0  # of the normal prior of each offset
+# Of the normal prior of each offset. Held-out text has learned neighbors, so a free fit would favor
+# the private tables too much.
+OFFSET_PRECISION = 20.0
 FIT_ITERATION_COUNT = 30
 # The share of the words that a phone has never typed, and that are outside the vocabulary, which it
 # expects to be words that the fleet has spelled.
@@ -185,14 +187,21 @@ class Predictor:
             curvature = (weights * (1 - weights) * reached).sum(axis=1) + OFFSET_PRECISION
             self.offsets += (gradient / curvature).clip(-1, 1)
 
-    def compute_base_probabilities(self, tokens: Array) -> Array:
+    def compute_base_probabilities(self, tokens: Array, targets: Array | None = None) -> Array:
+        """`targets` has a word for each word of `tokens`; by default that word itself."""
         positions = find_word_positions(tokens)
-        scores = score_base(self._base, mask_private_words(tokens, self._class_count))
-        return np.asarray(np.exp(-scores.losses) * self._get_unknown_factors(tokens[positions]))
+        targets = tokens[positions] if targets is None else targets
+        classes, columns = (mask_private_words(x, self._class_count) for x in (tokens, targets))
+        probabilities = np.empty(len(positions))
+        for start in range(0, len(positions), BATCH_SIZE):
+            batch = slice(start, start + BATCH_SIZE)
+            rows = self._base.compute_probabilities(classes, positions[batch])
+            probabilities[batch] = rows[np.arange(len(rows)), columns[batch]]
+        return np.asarray(probabilities * self._get_unknown_factors(targets))
 
-    def collect_evidence(self, tokens: Array) -> Evidence:
+    def collect_evidence(self, tokens: Array, targets: Array | None = None) -> Evidence:
         positions = find_word_positions(tokens)
-        targets = tokens[positions]
+        targets = tokens[positions] if targets is None else targets
         rows, features, has_context = self._look_up_contexts(tokens, positions)
         classes = mask_private_words(targets, self._class_count)
         factors = self._get_unknown_factors(targets)
