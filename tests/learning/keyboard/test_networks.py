@@ -31,7 +31,8 @@ def directory(tmp_path_factory):
     """It has a task whose public text has another grammar than the phones."""
     torch.set_num_threads(1)
     path = tmp_path_factory.mktemp("pretrained")
-    task = create_task(path, generate_text(0, 300, 60, grammar_seed=1), probe_count=2000)
+    text = generate_text(0, 300, 60, grammar_seed=1).replace("w7", "W7")
+    task = create_task(path, text, probe_count=2000)
     task.add_network(network.pretrain_weights(task.public_tokens, 62)).write_file(path / "task")
     write_file(path, "mine.txt", generate_text(9, 120, 60))
     return path
@@ -70,6 +71,8 @@ def test_exported_network_has_the_same_probabilities(directory, monkeypatch):
     )
     session, task = onnxruntime.InferenceSession("model.onnx"), read_task("task")
     assert session.get_modelmeta().custom_metadata_map["words"].split("\n") == list(task.words)
+    forms = session.get_modelmeta().custom_metadata_map["forms"].split("\n")
+    assert forms == [word.replace("w7", "W7") for word in task.words]
     contexts = np.array([[1] * 8, [1] * 7 + [5], [1] * 6 + [5, 9]])
     (logits,) = session.run(["logits"], {"contexts": contexts})
     model = network.NetworkModel(task.weights)

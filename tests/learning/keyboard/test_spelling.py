@@ -82,6 +82,8 @@ def test_no_part_of_a_password_an_address_or_a_link_is_spelled(tmp_path):
         "doesn’t…",
         "week-end",
         "你好，「世界」。",
+        "你好,世界",
+        "ሰላም፡ለዓለም።",
         'צה"ל',
     ],
 )

@@ -17,7 +17,9 @@ from tallynet.learning.keyboard.words import normalize_word
 # Accents, kana voicing marks, Arabic and Hebrew points, and the nukta, but no Indic or Thai vowel.
 _DIACRITIC_PATTERN = regex.compile(r"(?=\p{Mn})[\p{Inherited}\p{Hebrew}\p{ccc=Nukta}]")
 # A dead key, or the Latin letters after a kana that have not become the next kana yet.
-_PENDING_PATTERN = regex.compile(r"(?<=\p{L}\p{M}*)[`´^¨~ˆ˜]$|(?<=[\p{scx=Hiragana}])[a-zａ-ｚ]+$")
+_PENDING_PATTERN = regex.compile(
+    r"(?<=\p{L}\p{M}{0,8})[`´^¨~ˆ˜]$|(?<=[\p{scx=Hiragana}])[a-zａ-ｚ]+$"
+)
 # Keyboards derive these letters from others, although Unicode does not decompose them.
 _VARIANT_MARK = "\N{COMBINING SHORT STROKE OVERLAY}"
 _VARIANTS = zip("ıđłøħぁぃぅぇぉっゃゅょゎ", "idlohあいうえおつやゆよわ", strict=True)
@@ -47,14 +49,19 @@ def compile_prefix(prefix: str) -> Callable[[str], bool]:
     return match_word
 
 
+def fold_letters(text: str) -> str:
+    """Replace each character of `text`, which is in NFD, with the keys that type it."""
+    text = decompose_hangul(text.casefold()).translate(_KANA_TABLE).translate(_ARABIC_TABLE)
+    return text.translate(_VARIANT_TABLE)
+
+
 def _decompose_word(text: str) -> tuple[str, list[tuple[int, str]]]:
     """Return the base letters, and each diacritic with the number of letters before it."""
     if text.isascii():
         return normalize_word(text), []
     if EMOJI_PATTERN.match(text):
         return remove_selectors(text), []
-    text = unicodedata.normalize("NFD", decompose_hangul(normalize_word(text).casefold()))
-    text = text.translate(_KANA_TABLE | _ARABIC_TABLE).translate(_VARIANT_TABLE)
+    text = fold_letters(unicodedata.normalize("NFD", normalize_word(text)))
     matches = enumerate(_DIACRITIC_PATTERN.finditer(text))
     diacritics = [(match.start() - index, match[0]) for index, match in matches]
     return _DIACRITIC_PATTERN.sub("", text), diacritics

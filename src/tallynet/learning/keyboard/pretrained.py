@@ -88,7 +88,8 @@ class _SuggestionNetwork(WordNetwork):
 def export_onnx(task: KeyboardTask, weights: State) -> bytes:
     """Return a model from `contexts` (int64, batch by `CONTEXT_LENGTH`) to `logits`.
 
-    Its metadata `words` has the word of each class, one per line. It needs the `onnx` extra.
+    Its metadata `words` has the key of each class, one per line, and `forms` the spelling to
+    suggest. It needs the `onnx` extra.
     """
     logging.getLogger("torch.onnx").setLevel(logging.ERROR)  # it warns that torchvision is missing
     with warnings.catch_warnings(action="ignore", category=FutureWarning):
@@ -102,4 +103,5 @@ def export_onnx(task: KeyboardTask, weights: State) -> bytes:
         )
     assert program is not None
     program.model.metadata_props["words"] = "\n".join(task.words)
+    program.model.metadata_props["forms"] = "\n".join(map(task.forms.get, task.words, task.words))
     return bytes(program.model_proto.SerializeToString())

@@ -1,7 +1,8 @@
 """Splits a message into words by Unicode's rules (UAX #29), with ICU's dictionaries.
 
 A word has a *key*, by which it is counted and looked up, and a *form*, in which it was typed. The
-keys are part of the task format.
+keys are part of the task format. The Java library has generated copies of the patterns, whose
+lookbehinds must therefore be bounded.
 """
 
 import functools
@@ -22,7 +23,7 @@ _HYPHENS = "-\u2010\u2011\u058a\u05be"  # the last two are Armenian and Hebrew
 APOSTROPHE_TABLE = str.maketrans(dict.fromkeys(_APOSTROPHES, "'"))
 _KEY_TABLE = APOSTROPHE_TABLE | str.maketrans(dict.fromkeys(_HYPHENS, "-"))
 # The tailoring that UAX #29 suggests: between letters, these join like an apostrophe.
-_JOINER_PATTERN = regex.compile(rf"(?<=\p{{L}}\p{{M}}*)[{_HYPHENS}\u00b4`](?=\p{{L}})")
+_JOINER_PATTERN = regex.compile(rf"(?<=\p{{L}}\p{{M}}{{0,8}})[{_HYPHENS}\u00b4`](?=\p{{L}})")
 _IGNORABLE_PATTERN = regex.compile(r"\p{Default_Ignorable_Code_Point}")
 # Soft hyphens and direction marks belong to the layout, unlike joiners and variation selectors.
 _LAYOUT_PATTERN = regex.compile(r"[\u00ad\u2060\ufeff\p{Bidi_Control}]")
@@ -31,14 +32,16 @@ _SENTENCE_END_PATTERN = regex.compile(r"[\p{Sentence_Terminal}…][\p{Pe}\p{Quot
 
 _LETTERS = r"\p{L}[\p{L}\p{M}\u200c\u200d\u180e]*+"
 _PLAIN_WORD = rf"{_LETTERS}(?:[{_HYPHENS}{_APOSTROPHES}'\u00b7\u05f3\u05f4]{_LETTERS})*+"
-# These scripts have no space after punctuation. Tibetan has a dot after each syllable.
-_UNSPACED_LETTER = r"[\p{scx=Han}\p{scx=Hiragana}\p{scx=Katakana}\p{Line_Break=SA}\p{Tibetan}]"
+# These scripts have no space after punctuation. Tibetan and Ethiopic separate words with it.
+_UNSPACED_LETTER = (
+    r"[\p{scx=Han}\p{scx=Hiragana}\p{scx=Katakana}\p{Line_Break=SA}\p{Tibetan}\p{Ethiopic}\p{Yi}]"
+)
 _OPENING = r"\p{Ps}\p{Quotation_Mark}¿¡\u200b"
-_CLOSING = r"\p{Pe}\p{Quotation_Mark}\p{Terminal_Punctuation}…\u05f3\u0f0b\u200b"
+_CLOSING = r"\p{Pe}\p{Quotation_Mark}\p{Terminal_Punctuation}…\u05f3\u0f0b\u0f0c\u200b"
 # A chunk in which each emoji has been replaced with U+200B. Hebrew abbreviations have a `"`.
 _PLAIN_CHUNK_PATTERN = regex.compile(
     rf"[{_OPENING}]*+(?:{_PLAIN_WORD}"
-    rf"(?:(?:(?<={_UNSPACED_LETTER})(?:(?!\p{{ASCII}})[{_OPENING}{_CLOSING}])++"
+    rf"(?:(?:(?<={_UNSPACED_LETTER})(?:,|(?!\p{{ASCII}})[{_OPENING}{_CLOSING}])++"
     rf'|(?<=\p{{Hebrew}})"){_PLAIN_WORD})*+)?[{_CLOSING}]*+'
 )
 _PASSPHRASE_PATTERN = regex.compile(rf"[{_HYPHENS}][^{_HYPHENS}]*+[{_HYPHENS}]")
