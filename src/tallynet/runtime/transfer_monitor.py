@@ -2,19 +2,28 @@
 
 Outbound, only TCP's acknowledgements show a delay. They are no sign of life, because the kernel of
 a paused process sends them too. The monitor has no timer while no frame is in transit.
-See journal/bugs/hang-6-thin-links-collapse.md and journal/bugs/hang-63-pings-fill-a-thin-uplink.md.
+
+A backlog also ages during an outage, of either side. So only the time in which bytes flow is
+measured: on its own connection or, if the own uplink is slow, on the others.
+See journal/bugs/hang-300-outage-measured-as-slow-link.md,
+journal/bugs/hang-6-thin-links-collapse.md and journal/bugs/hang-63-pings-fill-a-thin-uplink.md.
 """
 
 import asyncio
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from tallynet.runtime.connection import Connection, TransferState
+from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT
+from tallynet.runtime.sockets import TcpState
 
 CHECK_INTERVAL_SECONDS = 0.5
 MIN_DELAY_SECONDS = 1.0  # the fixed timeouts allow for a shorter transfer
+# A slow link queues a packet for up to this long. A longer gap is an outage, unless the transfer
+# has already been slow for longer, since TCP's retransmission timeouts grow with the queue.
+MAX_GAP_SECONDS = 2.0
 # Connections share the uplink's queue, whose losses can stop one of them for many seconds. So a
 # connection without progress counts as slow if this share of those in use has a backlog, and one
 # of the backlogs has advanced within `CONGESTION_SECONDS`.
@@ -40,12 +49,32 @@ class SlowTransfer(NamedTuple):
 
 
 @dataclass(slots=True)
+class _Backlog:
+    """Bytes of one direction that have outlasted a check."""
+
+    seconds: float = 0.0  # without outages; 0 if there are none
+    gap_seconds: float = 0.0  # since bytes last flowed
+    is_interrupted: bool = False  # the gap is an outage; only own progress ends it
+
+    def record_flow(self) -> None:
+        if not self.is_interrupted:
+            self.seconds += self.gap_seconds + CHECK_INTERVAL_SECONDS
+        self.gap_seconds, self.is_interrupted = 0.0, False
+
+    def record_gap(self, is_stalled: bool = False) -> None:
+        """`is_stalled`: TCP has timed out repeatedly, which takes it longer on a slow link."""
+        self.gap_seconds += CHECK_INTERVAL_SECONDS
+        limit = MIN_DELAY_SECONDS if is_stalled else max(MAX_GAP_SECONDS, self.seconds)
+        self.is_interrupted |= self.gap_seconds > limit
+
+
+@dataclass(slots=True)
 class _Transfer:
     state: TransferState  # at the last check
     has_large_frame: bool = False
     has_loss: bool = False  # since its backlog began
-    send_seconds: float = 0.0  # for how long written bytes have outlasted a check
-    receive_seconds: float = 0.0  # for how long each check has found an incomplete frame
+    outbound: _Backlog = field(default_factory=_Backlog)  # written bytes
+    inbound: _Backlog = field(default_factory=_Backlog)  # an incomplete frame
 
 
 class TransferMonitor:
@@ -81,31 +110,32 @@ class TransferMonitor:
 
     def _check_transfers(self) -> None:
         transfers, self._transfers, self._timer = self._transfers, {}, None
-        advancing, acknowledged = set(), Counter[_Acknowledgement]()
+        states = {connection: connection.read_transfer_state() for connection in transfers}
+        kinds = map(_classify_acknowledgement, transfers.values(), states.values())
+        advancing, acknowledged = set(), Counter[_Acknowledgement](filter(None, kinds))
+        late_count = acknowledged.total() - acknowledged["timely"]
+        is_uplink_slow = late_count >= max(1, CONGESTED_SHARE * acknowledged.total())
         for connection, transfer in transfers.items():
-            state = connection.read_transfer_state()
+            state = states[connection]
             self._check_reception(connection.peer, transfer, state)
-            if kind := _classify_acknowledgement(transfer, state):
-                acknowledged[kind] += 1
-            if _check_transmission(transfer, state) and transfer.has_large_frame:
+            has_advanced = _check_transmission(connection, transfer, state, is_uplink_slow)
+            if has_advanced and transfer.has_large_frame:
                 advancing.add(connection)
             transfer.state = state
-            transfer.has_loss = bool(transfer.send_seconds) and (
-                transfer.has_loss or _has_loss(connection)
-            )
             if state.is_receiving or state.delivered_bytes < state.written_bytes:
                 self._transfers[connection] = transfer
-        backlog_count = sum(bool(transfer.send_seconds) for transfer in transfers.values())
+        backlogs = [transfer.outbound for transfer in transfers.values()]
+        backlog_count = sum(bool(item.seconds) and not item.is_interrupted for item in backlogs)
         self._congestion_seconds -= CHECK_INTERVAL_SECONDS
         is_overloaded = self._check_overload(acknowledged)
         if advancing and backlog_count >= CONGESTED_SHARE * len(transfers):
             self._congestion_seconds = CONGESTION_SECONDS
         for connection, transfer in transfers.items():
-            is_late = transfer.send_seconds >= MIN_DELAY_SECONDS
+            is_late = transfer.outbound.seconds >= MIN_DELAY_SECONDS
             is_slow = is_late and (self.is_congested or connection in advancing)
             connection.extend_timeouts(is_slow or (is_late and is_overloaded))
             if is_slow:
-                self._report_delay(SlowTransfer(connection.peer, transfer.send_seconds, False))
+                self._report_delay(SlowTransfer(connection.peer, transfer.outbound.seconds, False))
         if self._transfers or self.is_congested or is_overloaded:
             self._schedule_check()
 
@@ -129,35 +159,50 @@ class TransferMonitor:
 
     def _check_reception(self, peer: int, transfer: _Transfer, state: TransferState) -> None:
         if not (state.is_receiving and transfer.state.is_receiving):
-            transfer.receive_seconds = 0.0
-        transfer.receive_seconds += CHECK_INTERVAL_SECONDS
-        has_advanced = state.received_bytes > transfer.state.received_bytes
-        if has_advanced and transfer.receive_seconds >= MIN_DELAY_SECONDS:
-            self._report_delay(SlowTransfer(peer, transfer.receive_seconds, True))
+            transfer.inbound = _Backlog(CHECK_INTERVAL_SECONDS)
+        elif state.received_bytes <= transfer.state.received_bytes:
+            transfer.inbound.record_gap()
+        else:
+            transfer.inbound.record_flow()
+            if transfer.inbound.seconds >= MIN_DELAY_SECONDS:
+                self._report_delay(SlowTransfer(peer, transfer.inbound.seconds, True))
 
 
-def _check_transmission(transfer: _Transfer, state: TransferState) -> bool:
+def _check_transmission(
+    connection: Connection, transfer: _Transfer, state: TransferState, is_uplink_slow: bool
+) -> bool:
     """Return whether a backlog has outlasted the interval, and has advanced in it."""
     if state.delivered_bytes >= min(state.written_bytes, transfer.state.written_bytes):
-        transfer.send_seconds = 0.0
+        transfer.outbound, transfer.has_loss = _Backlog(), False
         return False
-    transfer.send_seconds = max(MIN_DELAY_SECONDS, transfer.send_seconds + CHECK_INTERVAL_SECONDS)
-    return state.delivered_bytes > transfer.state.delivered_bytes
+    backlog, has_advanced = (
+        transfer.outbound,
+        state.delivered_bytes > transfer.state.delivered_bytes,
+    )
+    tcp_state = connection.read_tcp_state() if connection.is_connected else TcpState()
+    transfer.has_loss |= bool(tcp_state.timeout_count or tcp_state.probe_count)
+    if has_advanced and backlog.is_interrupted:  # its losses were those of the outage
+        backlog.record_flow()
+        transfer.has_loss = False
+        return False
+    if not backlog.seconds:
+        backlog.seconds = MIN_DELAY_SECONDS
+    elif has_advanced or (is_uplink_slow and not backlog.is_interrupted):
+        backlog.record_flow()
+    else:
+        backlog.record_gap(is_stalled=tcp_state.timeout_count >= STALLED_TIMEOUT_COUNT)
+    return has_advanced
 
 
 def _classify_acknowledgement(transfer: _Transfer, state: TransferState) -> _Acknowledgement | None:
-    """Return None if none has arrived since the last check or, at the first, if one is missing."""
+    """Return None if none has arrived since the last check, or if it ends an outage.
+
+    At the first check, return None if one is missing.
+    """
     if not transfer.state.written_bytes:
         return "timely" if 0 < state.written_bytes == state.delivered_bytes else None
-    if state.delivered_bytes <= transfer.state.delivered_bytes:
+    if state.delivered_bytes <= transfer.state.delivered_bytes or transfer.outbound.is_interrupted:
         return None
-    if not transfer.send_seconds:
+    if not transfer.outbound.seconds:
         return "timely"
     return "lossy" if transfer.has_loss else "late"
-
-
-def _has_loss(connection: Connection) -> bool:
-    if not connection.is_connected:
-        return False
-    state = connection.read_tcp_state()
-    return bool(state.timeout_count or state.probe_count)
