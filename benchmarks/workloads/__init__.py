@@ -5,11 +5,11 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from benchmarks.harness.workload import Workload
-from benchmarks.workloads import calm, faults, live, nat, sleeping, soak
+from benchmarks.workloads import calm, faults, live, nat, sleeping, soak, stragglers
 
 WORKLOADS = {
     name.removeprefix("build_"): function
-    for module in (calm, live, faults, soak, sleeping, nat)
+    for module in (calm, live, faults, soak, sleeping, nat, stragglers)
     for name, function in vars(module).items()
     if name.startswith("build_") and inspect.getmodule(function) is module
 }
