@@ -64,7 +64,7 @@ TYPES_BY_ROLES = [
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
-        " ReceiptRequest CellView SlotFree EvidenceRequest TaskRefusal"
+        " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree EvidenceRequest TaskRefusal"
         " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
     ),
 ]

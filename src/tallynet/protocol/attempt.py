@@ -28,6 +28,8 @@ from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     EvidenceReply,
     EvidenceRequest,
+    LeaseRenewal,
+    LeaseRequest,
     ReceiptRequest,
     Receipts,
     RoundStatus,
@@ -96,6 +98,7 @@ from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.voter_leases import VoterLeases
 
 
 class Attempt:
@@ -114,6 +117,7 @@ class Attempt:
         labels: LabelStore,
         height_states: HeightStates,
         bases: UploadBases,
+        leases: VoterLeases,
         get_measured_uplink: Callable[[], int],
         get_history_source: Callable[[], int | None],
         heartbeats: Heartbeats,
@@ -132,6 +136,7 @@ class Attempt:
         self._detector = detector
         self._disk = disk
         self._labels = labels
+        self._leases = leases
         self._repair = repair
         self._heartbeats = heartbeats
         self._finality = finality
@@ -228,6 +233,7 @@ class Attempt:
             store,
             cell_acceptor,
             router,
+            leases,
             self.relay.has_proposal,
             lambda: self._proposer.supervisor.quorum_time,
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
@@ -272,6 +278,8 @@ class Attempt:
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             FreshnessRequest: self._handle_freshness_request,
             AdmitRequest: self._handle_admit_request,
+            LeaseRequest: leases.handle_request,
+            LeaseRenewal: leases.handle_renewal,
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: self._handle_upload,
@@ -488,9 +496,10 @@ class Attempt:
 
     def _ensure_connections(self) -> None:
         """Leaders wait for a voter that they reach, and the standby parent brings the result."""
+        absent = self._absent | self._detector.refusing
+        leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
+        self._leases.check_timeouts(leaders, is_vote_admitted=self.voter.state == "admitted")
         if self.voter.state != "admitted":
-            absent = self._absent | self._detector.refusing
-            leaders = self.cell.list_connected_leaders(self.epoch.height, absent)
             self._connections.ensure_leader_connections(leaders)
         if self.voter.state != "none":
             self._connections.ensure_connections(self._standby_parents)

@@ -170,7 +170,9 @@ class Sender:
             and all(item.voter == self.index for item in message.fragments)
         )
 
-    def is_cell_leader_or_named_voter(self, message: dispersal.DispersalRequest) -> bool:
+    def is_cell_leader_or_named_voter(
+        self, message: dispersal.DispersalRequest | dispersal.LeaseRenewal
+    ) -> bool:
         is_named = self.index == message.voter and self.is_cell_voter(message)
         return is_named or self.is_cell_leader(message)
 
@@ -269,6 +271,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,
+    dispersal.LeaseRequest: Sender.is_cell_leader,
+    dispersal.LeaseRenewal: Sender.is_cell_leader_or_named_voter,
     dispersal.Upload: Sender.is_cell_voter,
     dispersal.StoreFragments: Sender.is_disperser,
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,

@@ -87,6 +87,7 @@ from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
 from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.tally.labels import Labels
 
 DEFAULT_TIMING = Timing()
@@ -176,6 +177,7 @@ class Peer:
         self._authorizer = Authorizer(
             genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
         )
+        self._leases = VoterLeases(environment, detector, history)
         self._bases = UploadBases(genesis.settings)
         self._catch_up = CatchUp(
             environment, detector, disk, random, history, trust, self._labels, self._apply_decisions
@@ -582,6 +584,7 @@ class Peer:
         self._tunnels.handle_new_height()
         self._blobs.gate.handle_decision()
         self._heartbeats.handle_new_height()
+        self._leases.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
         self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
         batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
@@ -632,6 +635,7 @@ class Peer:
             self._labels,
             states,
             self._bases,
+            self._leases,
             self._meter.get_measured_uplink,
             self._get_history_source,
             self._heartbeats,

@@ -89,6 +89,7 @@ PHONE_RULES: dict[type[Message], Callable[[Phone, Any], bool]] = {
     history.FreshnessRequest: Phone.names_no_acceptor,
     # Its vote, which a delegate checks and disperses, and its confirmation.
     dispersal.AdmitRequest: Phone.announces_a_vote,
+    dispersal.LeaseRenewal: Phone.may_use_any_field,
     dispersal.Upload: Phone.may_use_any_field,
     dispersal.UploadRequest: Phone.may_use_any_field,
     dispersal.DispersalRequest: Phone.suspects_no_peer,

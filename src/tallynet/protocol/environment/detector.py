@@ -115,6 +115,9 @@ class FailureDetector:
     def was_heard(self, peer: int) -> bool:
         return peer in self._heard_times
 
+    def get_heard_time(self, peer: int) -> float:
+        return self._heard_times.get(peer, -math.inf)
+
     def was_heard_since(self, peer: int, time: float) -> bool:
         return self._heard_times.get(peer, -math.inf) >= time
 

@@ -86,6 +86,20 @@ class Timing:
         interval = min(PING_BACKOFF_SHARE * wait_seconds, self.reminder_interval_seconds)
         return max(self.ping_interval_seconds, interval)
 
+    def compute_renewal_interval(self, lease_age_seconds: float) -> float:
+        """A voter renews its lease so often that its leader never has to ping it."""
+        return self.compute_ping_interval(lease_age_seconds) / 2
+
+    @property
+    def lease_grace_seconds(self) -> float:
+        """A voter's lease outlasts a missed renewal by an outage of 6 s, and 3 s for a new dial."""
+        return 1.5 * self.dial_timeout_seconds
+
+    @property
+    def lease_period_seconds(self) -> float:
+        """Leases are requested for this long, and only in a round that is younger."""
+        return self.ping_interval_seconds / PING_BACKOFF_SHARE
+
     @property
     def watch_lease_seconds(self) -> float:
         """A watch that is not renewed ends, which restarts all timeouts after a pause."""

@@ -33,6 +33,20 @@ class AdmitRequest(AttemptMessage, tag=11):
     # The sender may have forgotten another vector, so it uploads this one only after `SlotFree`.
     is_slot_unknown: bool = False
     quorum_time: UnixTime | None = None  # set if it is earlier than the leader has announced
+    vote_bytes: Natural = 0  # of the upload that follows
+
+
+class LeaseRequest(AttemptMessage, tag=34):
+    """From a leader to an outbound-only voter or to another leader; see voter_leases.py."""
+
+    age_seconds: Natural  # since the cell's first request
+
+
+class LeaseRenewal(AttemptMessage, tag=35):
+    """From `voter`, or from a backup leader that it addresses. The next follows in the interval."""
+
+    voter: PeerIndex
+    interval_seconds: Natural
 
 
 class SlotFree(AttemptMessage, tag=62):

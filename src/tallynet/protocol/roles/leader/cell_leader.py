@@ -61,6 +61,7 @@ from tallynet.protocol.services.routing.blocked_proposers import (
 )
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.protocol.services.voter_leases import VoterLeases
 
 
 class CellLeader:
@@ -74,6 +75,7 @@ class CellLeader:
         store: VoteStore,
         acceptor: DurableAcceptor,
         router: Router,
+        leases: VoterLeases,
         has_proposal: Callable[[], bool],
         get_quorum_time: Callable[[], float | None],
         is_restarted: bool,
@@ -105,7 +107,7 @@ class CellLeader:
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
-        self._presence = VoterPresence(environment, detector, epoch, cell, is_restarted)
+        self._presence = VoterPresence(environment, detector, epoch, cell, leases, is_restarted)
         self._predecessors = PredecessorWatch(
             environment, detector, cell.iterate_leaders(epoch.height)
         )
@@ -199,6 +201,7 @@ class CellLeader:
         else:
             self._claims.pop(sender, None)
             self._add_announcement(sender, request.vote_id)
+        self._presence.handle_announcement(sender, request)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
         self._take_role()
@@ -276,6 +279,8 @@ class CellLeader:
     def _lead_voting(self) -> None:
         missing = self._find_unannounced_voters()
         self._presence.watch_voters(missing, self._is_stalled, self._voting_time)
+        if not self._get_committed()[1]:
+            self._presence.request_leases(missing, self._list_pending_voters(), self._voting_time)
         self._announce_progress()
         if self._get_committed()[1]:
             return

@@ -8,13 +8,16 @@ import math
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.detector import Disconnection, FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.messages.dispersal import AdmitRequest, CellView
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.services.voter_leases import VoterLeases
 
 RETURNING_GROUP_PERCENT = 1
+# Leases are requested once a cell has this share of the quorum: at 50% of its votes, by default.
+LEASE_QUORUM_SHARE = 5 / 6
 
 
 class VoterPresence:
@@ -24,6 +27,7 @@ class VoterPresence:
         detector: FailureDetector,
         epoch: Epoch,
         cell: Cell,
+        leases: VoterLeases,
         is_restarted: bool,
     ) -> None:
         """`is_restarted`: the voters may have connections to an earlier process of this peer."""
@@ -35,7 +39,10 @@ class VoterPresence:
         self._detector = detector
         self._epoch = epoch
         self._cell = cell
+        self._leases = leases
         self._start_time = self._clock.now
+        self._lead_time = math.inf  # when this peer last took the role
+        self._watch_time = -math.inf
         self._index = environment.identity.index
         self._dial_deadline = math.inf  # by which every running outbound-only voter has dialled
         self._set_connected_leaders(NO_PEERS)
@@ -58,6 +65,9 @@ class VoterPresence:
     def watch_voters(self, missing: PeerSet, is_stalled: bool, voting_time: float) -> None:
         """Ping the voters without a vote only when the round may be waiting for them."""
         cell, detector = self._cell, self._detector
+        if self._clock.now > self._watch_time + self._timing.watch_lease_seconds:
+            self._lead_time = self._clock.now
+        self._watch_time = self._clock.now
         self._update_dial_deadline()
         detector.ping_peers(missing & self._unlisted)
         watched = cell.rule.members | (self.acceptors & detector.suspected)
@@ -68,6 +78,17 @@ class VoterPresence:
             watched |= missing - detector.suspected
         for voter in watched:
             detector.watch_peer(voter, voting_time)
+
+    def handle_announcement(self, voter: int, request: AdmitRequest) -> None:
+        leader = self._detector.find_unsuspected(self._cell.iterate_leaders(self._epoch.height))
+        self._leases.handle_announcement(voter, request, leader)
+
+    def request_leases(self, missing: PeerSet, pending: list[int], voting_time: float) -> None:
+        """In a long round, the seconds that they save are not worth the phones' traffic."""
+        voted_percent = 100 - 100 * len(missing) / len(self._cell.voters)
+        is_young = self._clock.now < voting_time + self._timing.lease_period_seconds
+        if is_young and voted_percent >= LEASE_QUORUM_SHARE * self._settings.quorum_percent:
+            self._leases.request_leases(missing | PeerSet.from_indices(pending))
 
     def share_view(self, admitted: PeerSet) -> None:
         cell, epoch, detector = self._cell, self._epoch, self._detector
@@ -112,7 +133,8 @@ class VoterPresence:
         # Failing to reach an outbound-only voter proves nothing before it has dialled this process.
         dial_deadline = self._dial_deadline
         if self._is_restarted:  # a voter checks its old connection only once it hears of a vote
-            dial_deadline = max(dial_deadline, voting_time + self._timing.redial_timeout_seconds)
+            start_time = min(voting_time, self._leases.get_start_time())
+            dial_deadline = max(dial_deadline, start_time + self._timing.redial_timeout_seconds)
         if self._clock.now < dial_deadline and not all(
             members[voter].is_dialable or detector.was_heard(voter) for voter in missing
         ):
@@ -125,15 +147,30 @@ class VoterPresence:
 
     def _may_reconnect(self, voter: int) -> bool:
         """Return whether the suspected `voter` may have lost nothing but its connection."""
-        if (loss := self._detector.get_disconnection(voter)) is None:
-            return False
-        seconds = self._timing.ping_timeout_seconds
+        detector, timing = self._detector, self._timing
+        loss, expiry = detector.get_disconnection(voter), self._leases.find_expiry(voter)
         if self._epoch.registry.members[voter].is_dialable:
-            if loss.is_timeout or self._detector.has_failed_since(voter, loss.time):
+            if loss is None or loss.is_timeout or detector.has_failed_since(voter, loss.time):
                 return False
-        elif not loss.has_exited:
-            seconds = self._timing.redial_timeout_seconds
-        return self._clock.now < loss.time + seconds
+            return self._clock.now < loss.time + timing.ping_timeout_seconds
+        if loss is not None and loss.has_exited:
+            return self._clock.now < loss.time + timing.ping_timeout_seconds
+        if expiry is None:
+            if loss is None:
+                return False
+            expiry = self._compute_expiry_without_lease(voter, loss)
+        return not self._clock.check_deadline(expiry + detector.delays.get_overload_delay(voter))
+
+    def _compute_expiry_without_lease(self, voter: int, loss: Disconnection) -> float:
+        """Allow for its check at the next heartbeat, and for an outage that delays the check."""
+        timing, request_time = self._timing, self._leases.get_start_time()
+        heard_time = self._detector.get_heard_time(voter)
+        check_time = min(loss.time, max(min(self._lead_time, request_time), heard_time))
+        # The latest start of the outage. Without one, the request for a lease would have arrived.
+        outage_time = min(loss.time - loss.is_timeout * timing.ping_timeout_seconds, request_time)
+        return max(
+            check_time + timing.redial_timeout_seconds, outage_time + timing.lease_grace_seconds
+        )
 
     def _set_connected_leaders(self, absent: PeerSet) -> None:
         self._absent = absent
@@ -147,8 +184,10 @@ class VoterPresence:
         absent = self._absent | self._detector.refusing
         is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
         seconds = self._timing.dial_timeout_seconds
-        if self._is_restarted or self._index not in self._connected_leaders:
+        if self._index not in self._connected_leaders:
             seconds = self._timing.redial_timeout_seconds  # a power loss resets no connection
+        elif self._is_restarted:  # `is_vote_expected` allows for the voters without a lease
+            seconds = self._timing.lease_grace_seconds
         deadline = min(self._dial_deadline, self._clock.now + seconds)
         self._dial_deadline = deadline if is_dialled else math.inf
 

@@ -15,6 +15,7 @@ from tallynet.protocol.environment.environment import Environment
 class OutboundConnections:
     def __init__(self, environment: Environment, detector: FailureDetector) -> None:
         self._clock = environment.clock
+        self._timing = environment.identity.timing
         self._detector = detector
         self._is_dialable = environment.identity.certificate.is_dialable
         self._pings: dict[int, tuple[int, float]] = {}  # by peer: the session and the time
@@ -30,10 +31,17 @@ class OutboundConnections:
             self._ensure_connection(peer, -math.inf)
 
     def ensure_leader_connections(self, leaders: Sequence[int]) -> None:
-        """Likewise, and check the connection to the first, or all while that one is suspected."""
+        """Likewise, and check the connection to the first, or all while that one is silent."""
         for peer in () if self._is_dialable else leaders:
-            is_checked = peer == leaders[0] or leaders[0] in self._detector.suspected
+            is_checked = peer == leaders[0] or self._is_silent(leaders[0])
             self._ensure_connection(peer, self._check_time if is_checked else -math.inf)
+
+    def _is_silent(self, peer: int) -> bool:
+        detector, (_, ping_time) = self._detector, self._pings[peer]
+        is_late = self._clock.now >= ping_time + self._timing.ping_interval_seconds
+        return peer in detector.suspected or (
+            is_late and not detector.was_heard_since(peer, ping_time)
+        )
 
     def _ensure_connection(self, peer: int, check_time: float) -> None:
         detector = self._detector

@@ -297,6 +297,7 @@ class Voter:
                 get_vote_id(digest),
                 self._get_measured_uplink(),
                 is_slot_unknown=not self._may_upload(digest),
+                vote_bytes=sum(map(len, self._saved.slices)) if self._saved else 0,
             )
             self._outbox.send_message(leader, request)
 

@@ -1,0 +1,128 @@
+"""How long a cell's leader waits for an outbound-only voter that has fallen silent.
+
+The leader cannot dial it, and an idle voter does not notice a broken connection before its next
+heartbeat. So near the quorum, the leader asks the missing voters for a *lease*. Each renews it
+every second with all its connected leaders, which also exposes a broken connection. A voter that
+misses a renewal is awaited for `lease_grace_seconds`.
+
+The state belongs to an attempt, and outlives a checkpoint. See journal/decisions/voter-leases.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import AdmitRequest, LeaseRenewal, LeaseRequest
+from tallynet.protocol.placement.placement import estimate_upload_seconds
+
+
+class VoterLeases:
+    def __init__(
+        self, environment: Environment, detector: FailureDetector, history: History
+    ) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._is_dialable = environment.identity.certificate.is_dialable
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._history = history
+        self._start_attempt()
+
+    def _start_attempt(self) -> None:
+        self._attempt = (self._history.epoch.round_number, self._history.epoch.attempt)
+        self._start_time = math.inf  # when a leader of the cell first requested leases
+        self._due_times: dict[int, float] = {}  # by voter: of its next renewal
+        self._retries = self._detector.create_retries()
+        self._informed_sessions: dict[int, int] = {}  # by leader that has been sent `_start_time`
+        self._renewal_time = -math.inf  # of this peer's next renewal
+
+    def handle_new_height(self) -> None:
+        if self._attempt != (self._history.epoch.round_number, self._history.epoch.attempt):
+            self._start_attempt()
+
+    def get_start_time(self) -> float:
+        """Return since when every running voter has a lease, or is about to check its leader."""
+        is_current = self._clock.now < self._start_time + self._timing.lease_period_seconds
+        return self._start_time if is_current else math.inf
+
+    def find_expiry(self, voter: int) -> float | None:
+        """Return None without a lease. A restart, which ends it, shows as a later message."""
+        due_time = self._due_times.get(voter)
+        interval = self._timing.compute_renewal_interval(0)
+        if due_time is None or self._detector.was_heard_since(voter, due_time + interval):
+            return None
+        return due_time + self._timing.lease_grace_seconds
+
+    def request_leases(self, voters: PeerSet) -> None:
+        """Call it on every tick of a leader that awaits `voters`, once the quorum is near."""
+        now, detector = self._clock.now, self._detector
+        self._start_time = min(self._start_time, now)
+        if self.get_start_time() == math.inf:
+            return
+        overdue_time = now - self._timing.compute_renewal_interval(0)
+        for voter in voters - self._history.epoch.registry.servers - detector.suspected:
+            is_missing = self._due_times.get(voter, -math.inf) < overdue_time
+            if is_missing and self._retries.should_transmit(voter, voter):
+                self._send_request(voter)
+
+    def check_timeouts(self, leaders: Sequence[int], is_vote_admitted: bool) -> None:
+        """`leaders` are those to which the cell's outbound-only voters stay connected."""
+        if self._is_dialable and self.get_start_time() < math.inf:
+            self._inform_leaders(leaders)
+        elif not (self._is_dialable or is_vote_admitted) and self._start_time < math.inf:
+            self._renew_lease(leaders)
+
+    def handle_request(self, sender: int, request: LeaseRequest) -> None:
+        self._start_time = min(self._start_time, self._clock.now - request.age_seconds)
+        self._clock.schedule_check(self._clock.now)
+
+    def handle_renewal(self, sender: int, renewal: LeaseRenewal) -> None:
+        self._extend_lease(renewal.voter, renewal.interval_seconds)
+
+    def handle_announcement(self, voter: int, request: AdmitRequest, leader: int | None) -> None:
+        """A voter with a pending vote pings its leader, but its upload can delay those pings.
+
+        `leader` is the first candidate that this peer reaches. The voter may not reach that one.
+        """
+        if (member := self._history.epoch.registry.members[voter]).is_dialable:
+            return
+        seconds = estimate_upload_seconds(member, request.vote_bytes)
+        self._extend_lease(voter, seconds + self._timing.ping_interval_seconds)
+        if leader is not None and leader != self._index:
+            seconds += self._timing.max_retry_delay_seconds  # until the voter repeats `request`
+            renewal = LeaseRenewal(self._history.height, voter, math.ceil(seconds))
+            self._outbox.send_message(leader, renewal)
+
+    def _extend_lease(self, voter: int, interval_seconds: float) -> None:
+        due_time = self._clock.now + interval_seconds
+        self._due_times[voter] = max(self._due_times.get(voter, -math.inf), due_time)
+
+    def _inform_leaders(self, leaders: Sequence[int]) -> None:
+        """A successor, or a leader that has restarted, then does not begin its own wait."""
+        for peer in leaders:
+            session = self._detector.get_session(peer)
+            is_reachable = peer != self._index and peer not in self._detector.suspected
+            if is_reachable and self._informed_sessions.get(peer) != session:
+                self._informed_sessions[peer] = session
+                self._send_request(peer)
+
+    def _renew_lease(self, leaders: Sequence[int]) -> None:
+        """In a long round the interval grows, until the check after each heartbeat replaces it."""
+        now, timing = self._clock.now, self._timing
+        if not self._clock.check_deadline(self._renewal_time):
+            return
+        interval = timing.compute_renewal_interval(now - self._start_time)
+        is_last = interval >= timing.heartbeat_interval_seconds
+        self._renewal_time = math.inf if is_last else now + interval
+        self._clock.schedule_check(self._renewal_time)
+        renewal = LeaseRenewal(self._history.height, self._index, math.ceil(interval))
+        for peer in leaders:
+            self._outbox.send_message(peer, renewal)
+
+    def _send_request(self, peer: int) -> None:
+        age_seconds = int(self._clock.now - self._start_time)
+        self._outbox.send_message(peer, LeaseRequest(self._history.height, age_seconds))

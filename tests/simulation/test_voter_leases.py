@@ -1,0 +1,169 @@
+"""A lease shortens the wait for a silent outbound-only voter, and excludes no running one.
+
+The times are virtual, and are those that docs/guarantees.md states.
+"""
+
+from dataclasses import replace
+
+import pytest
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.messages.dispersal import LeaseRenewal, LeaseRequest
+from tallynet.simulation.network import Cut
+from tallynet.simulation.scenario import build_member
+from tests.simulation.support import (
+    FIXED_RATES,
+    admit_votes,
+    count_sent_messages,
+    get_status,
+    request_checkpoint,
+    run_round,
+    start_network,
+    start_peers,
+    submit_votes,
+)
+
+SERVERS, VOTER = range(8), 8
+KINDS = [{"accepts_inbound": False}, {"is_intermittent": True}]
+
+
+def start_with_late_voter(kind=KINDS[0]):
+    members = [*map(build_member, SERVERS), build_member(VOTER, **kind)]
+    simulation = start_network(members, replace(FIXED_RATES, membership_delay_seconds=1))
+    return simulation, get_status(simulation, VOTER).cell_leader
+
+
+def wait_for_close(simulation, timeout_seconds):
+    def is_closed():
+        attempts = (process.peer._attempt for process in simulation.list_processes())
+        return simulation.last_final_round or any(a and a.store.get_closed_set(0) for a in attempts)
+
+    simulation.wait_until(is_closed, timeout_seconds, "the close")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_cell_closes_10_seconds_after_the_last_message_of_a_voter(kind):
+    simulation, _ = start_with_late_voter(kind)
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(3)
+    simulation.cut_off_peers([VOTER])
+    wait_for_close(simulation, 10.6)
+
+
+def test_cell_closes_16_seconds_after_the_first_vote_without_a_lease():
+    simulation, _ = start_with_late_voter()
+    simulation.cut_off_peers([VOTER])
+    submit_votes(simulation, SERVERS)
+    wait_for_close(simulation, 16.7)
+
+
+@pytest.mark.parametrize("has_lease", [True, False])
+@pytest.mark.parametrize("fault", ["cut", "restart", "checkpoint"])
+def test_wait_does_not_begin_again_with_another_leader_or_height(fault, has_lease):
+    # The poll before a checkpoint would itself wait for a silent acceptor.
+    simulation, leader = start_with_late_voter(KINDS[fault == "checkpoint"])
+    if not has_lease:
+        simulation.cut_off_peers([VOTER])
+    start_time = simulation.scheduler.now
+    admit_votes(simulation, SERVERS[:5] if fault == "checkpoint" else SERVERS)
+    simulation.scheduler.advance_time(3)
+    if has_lease:
+        simulation.cut_off_peers([VOTER])
+    expiry = simulation.scheduler.now + 10 if has_lease else start_time + 17.5
+    if fault == "cut":
+        simulation.cut_off_peers([leader])
+    elif fault == "restart":  # the new process knows only when the leases began
+        simulation.stop_peers([leader])
+        start_peers(simulation, [leader])
+        expiry = start_time + 17.5
+    else:
+        request_checkpoint(simulation)
+        submit_votes(simulation, SERVERS[5:])
+    simulation.wait_for_round(1, expiry + 2.5 - simulation.scheduler.now)
+
+
+@pytest.mark.parametrize("has_reset", [True, False])
+@pytest.mark.parametrize("start_seconds", [0, 2.1, 2.4, 2.7, 3.0])
+@pytest.mark.parametrize("outage_seconds", [0.2, 2, 4, 6])
+def test_outage_of_up_to_6_seconds_excludes_no_voter(outage_seconds, start_seconds, has_reset):
+    simulation, leader = start_with_late_voter()
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(start_seconds)
+    cut = simulation.cut_off_peers([VOTER])
+    if has_reset:
+        simulation.network.fail_connection(leader, VOTER)
+    simulation.scheduler.advance_time(outage_seconds)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(24 - outage_seconds - start_seconds)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted
+
+
+@pytest.mark.parametrize("start_seconds", range(20, 30))
+def test_outage_of_6_seconds_that_begins_before_the_leases_excludes_no_voter(start_seconds):
+    simulation, leader = start_with_late_voter()
+    admit_votes(simulation, SERVERS[:2])
+    simulation.scheduler.advance_time(start_seconds)
+    cut = simulation.cut_off_peers([VOTER])
+    simulation.network.fail_connection(leader, VOTER)
+    submit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(6)
+    simulation.network.remove_cut(cut)
+    simulation.scheduler.advance_time(18)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted
+
+
+@pytest.mark.parametrize("has_lease", [True, False])
+@pytest.mark.parametrize("idle_seconds", range(0, 10, 2))
+def test_lost_leader_and_a_silent_reset_at_its_standby_exclude_no_voter(idle_seconds, has_lease):
+    simulation, leader = start_with_late_voter()
+    simulation.scheduler.advance_time(idle_seconds)
+    voters = [peer for peer in SERVERS if peer != leader]
+    admit_votes(simulation, voters if has_lease else voters[:2])
+    simulation.scheduler.advance_time(2)
+    cut = simulation.cut_off_peers([VOTER])
+    for server in voters:
+        simulation.network.fail_connection(server, VOTER)
+    simulation.scheduler.advance_time(0.1)
+    simulation.network.remove_cut(cut)
+    simulation.cut_off_peers([leader])
+    submit_votes(simulation, voters)
+    simulation.scheduler.advance_time(24)
+
+    assert VOTER in run_round(simulation, [VOTER]).counted
+
+
+def test_leader_waits_for_a_voter_that_addresses_only_its_backup():
+    simulation, leader = start_with_late_voter()
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(2)
+    cut = Cut(PeerSet.from_indices([leader]), PeerSet.from_indices([VOTER]))
+    simulation.network.cuts.append(cut)
+    submit_votes(simulation, [VOTER])
+    simulation.scheduler.advance_time(23)
+    simulation.network.remove_cut(cut)
+
+    assert VOTER in simulation.wait_for_round(1, 60).counted
+
+
+def test_round_that_is_far_from_its_quorum_or_old_requests_no_lease():
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(20)]
+    simulation = start_network(members, FIXED_RATES)
+    counts = count_sent_messages(simulation)
+    admit_votes(simulation, range(9))
+    simulation.scheduler.advance_time(90)
+    admit_votes(simulation, range(9, 11))
+    simulation.scheduler.advance_time(30)
+    assert not (counts[LeaseRequest] or counts[LeaseRenewal])
+
+
+def test_renewals_end_in_a_round_that_stays_open():
+    members = [build_member(index, is_intermittent=index >= 5) for index in range(10)]
+    simulation = start_network(members, FIXED_RATES)
+    counts = count_sent_messages(simulation)
+    admit_votes(simulation, range(5))
+    simulation.scheduler.advance_time(620)
+    assert counts.pop(LeaseRenewal)
+    simulation.scheduler.advance_time(60)
+    assert not counts[LeaseRenewal]
