@@ -22,7 +22,7 @@ from tallynet.protocol.records.cell_log import (
     combine_vote_ids,
     compute_closed_set_checksum,
 )
-from tallynet.protocol.records.decision import Checkpoint, Decision, Final
+from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, FLEET_LOG
 from tallynet.simulation.chain import Chain
@@ -226,8 +226,10 @@ class InvariantChecker:
         acceptors = ledger.decision_acceptors[decision.compute_hash()]
         if not self._chain.is_decision_quorum(PeerSet.from_indices(acceptors), decision.height):
             raise ViolationError("quorum", f"only the peers {acceptors} have fsynced {decision}")
-        if isinstance(outcome := decision.outcome, Final | Checkpoint):
-            sets = outcome if isinstance(outcome, Final) else outcome.batch
-            for cell in self._chain.get_epoch(decision.height).layout.cells:
-                checksum = sets.closed_set_checksums[cell.index]
-                self._check_checksum(decision.height, cell.index, checksum)
+        checksums: dict[int, int] = {}
+        if isinstance(outcome := decision.outcome, Final):
+            checksums = dict(enumerate(outcome.closed_set_checksums))
+        elif isinstance(outcome, Abort | Checkpoint) and outcome.batch is not None:
+            checksums = outcome.batch.closed_set_checksums
+        for cell_index, checksum in checksums.items():
+            self._check_checksum(decision.height, cell_index, checksum)

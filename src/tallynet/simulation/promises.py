@@ -14,7 +14,7 @@ from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.invariants import InvariantChecker
-from tallynet.simulation.ledger import Ledger
+from tallynet.simulation.ledger_checker import LedgerChecker
 from tallynet.simulation.node import Process
 from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
@@ -42,14 +42,19 @@ class FinalRound:
     record: RoundRecord | None = None  # the first that was served
 
 
+def _split_rows(tally: Tally) -> list[reference.Row]:
+    entries = np.array([tally.classes, tally.counts])
+    return [entries[:, start:stop] for start, stop in pairwise(tally.row_offsets.tolist())]
+
+
 class PromiseChecker:
     def __init__(
-        self, settings: Settings, chain: Chain, ledger: Ledger, invariants: InvariantChecker
+        self, settings: Settings, chain: Chain, ledgers: LedgerChecker, invariants: InvariantChecker
     ) -> None:
         self.rounds: dict[int, FinalRound] = {}
         self._settings = settings
         self._chain = chain
-        self._ledger = ledger
+        self._ledgers = ledgers
         self._invariants = invariants
         # By round, then by (peer, vote id).
         self._submissions: defaultdict[int, dict[tuple[int, VoteId], _Submission]] = defaultdict(
@@ -102,12 +107,26 @@ class PromiseChecker:
             raise ViolationError("agreement", detail)
 
     def check_tally(self, process: Process, round_number: int, probes: range, tally: Tally) -> None:
-        entries = np.array([tally.classes, tally.counts])
-        rows = [entries[:, start:stop] for start, stop in pairwise(tally.row_offsets.tolist())]
+        rows = _split_rows(tally)
         expected = self.rounds[round_number].rows[probes.start : probes.stop]
         if len(rows) != len(expected) or not all(map(np.array_equal, rows, expected)):
             detail = f"peer {process.index}, round {round_number}: {rows}; expected {expected}"
             raise ViolationError("exact_tally", detail)
+
+    def check_sum(self, round_number: int, votes: Admissions, parts: list[Tally]) -> None:
+        """Check that `parts` of a recorded sum are the tally of `votes`."""
+        if (final_round := self.rounds.get(round_number)) is None:
+            expected = reference.count_rows([self._vectors[vote] for vote in votes.items()])
+        elif votes == final_round.counted:
+            expected = final_round.rows
+        else:
+            raise ViolationError(
+                "ledger_sum", f"a sum has a part of the final round {round_number}"
+            )
+        rows = [row for part in parts for row in _split_rows(part)]
+        if len(rows) != len(expected) or not all(map(np.array_equal, rows, expected)):
+            detail = f"a sum of round {round_number} is not the tally of the peers {sorted(votes)}"
+            raise ViolationError("ledger_sum", detail)
 
     def _check_acknowledgement(
         self, process: Process, round_number: int, vote_id: VoteId, attempt: int
@@ -116,8 +135,9 @@ class PromiseChecker:
         subject = f"the vote of peer {peer} in round {round_number}, attempt {attempt}"
         if not heights:
             raise ViolationError("acknowledgement", f"{subject}: there is no such attempt")
-        admitting = (h for h in heights if self._invariants.get_admitted_id(h, peer) is not None)
-        self._invariants.check_admission(next(admitting, heights[-1]), peer, vote_id)
+        if (peer, vote_id) not in self._ledgers.rounds[round_number].attempt_votes[attempt]:
+            admitting = (h for h in heights if self._invariants.get_admitted_id(h, peer))
+            self._invariants.check_admission(next(admitting, heights[-1]), peer, vote_id)
         is_saved = process.node.storage.read_row(Key(Table.VOTE, round_number)) is not None
         if round_number > process.peer.last_decided_round and not is_saved:
             raise ViolationError("durability", f"{subject} is acknowledged before its fsync")
@@ -174,18 +194,14 @@ class PromiseChecker:
         if not isinstance(final := decision.outcome, Final):
             return
         round_number, submissions = decision.round_number, self._submissions[decision.round_number]
-        batches = {
-            height: {
-                voter: vote_id
-                for _, votes in self._ledger.heights[height].closed_sets.values()
-                for voter, vote_id in votes.items()
-            }
-            for height in self._chain.list_attempt_heights(round_number, decision.attempt)
-        }
-        votes = [vote for batch in batches.values() for vote in batch.items()]
-        counted, voters = dict(votes), sorted(voter for voter, _ in votes)
-        if voters != list(final.participants):
-            raise ViolationError("exact_tally", f"{voters} are admitted in {decision}")
+        listed = self._ledgers.rounds[round_number]
+        counted, heights = (
+            listed.votes,
+            self._chain.list_attempt_heights(round_number, listed.attempt),
+        )
+        batches: dict[int, Admissions] = {height: {} for height in heights}
+        for batch in listed.summed + listed.unsummed:
+            batches.setdefault(batch.height, {}).update(batch.votes)
         if unknown := sorted(counted.items() - submissions.keys()):
             detail = (
                 f"round {round_number} counts {unknown}, which no request submitted with effect"

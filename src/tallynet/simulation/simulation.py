@@ -13,8 +13,10 @@ from tallynet.protocol.records.signatures import SignedChange, sign_change
 from tallynet.simulation.chain import Chain
 from tallynet.simulation.client import Client
 from tallynet.simulation.confirmations import ConfirmationChecker
+from tallynet.simulation.deletion_checker import DeletionChecker
 from tallynet.simulation.invariants import InvariantChecker
 from tallynet.simulation.ledger import Ledger
+from tallynet.simulation.ledger_checker import LedgerChecker
 from tallynet.simulation.machine import Machine, MachineClass
 from tallynet.simulation.network import Cut, Network
 from tallynet.simulation.node import Environment, Hooks, Node, Process
@@ -50,7 +52,9 @@ class Simulation:
         self.invariants = InvariantChecker(self.hooks, self.chain, self.ledger)
         self.confirmations = ConfirmationChecker(self.hooks, self.chain, self.ledger)
         settings = scenario.genesis.settings
-        self.promises = PromiseChecker(settings, self.chain, self.ledger, self.invariants)
+        self.ledgers = LedgerChecker(self.chain, self.ledger)
+        self.promises = PromiseChecker(settings, self.chain, self.ledgers, self.invariants)
+        DeletionChecker(settings, self.hooks, self.chain, self.ledgers, self.promises)
         self.network = Network(self._environment)
         self.hooks.on_progress.append(lambda process: self.clients[process.index].schedule_poll())
         self.hooks.on_stop.append(self._handle_stop)
