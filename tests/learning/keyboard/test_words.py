@@ -88,6 +88,7 @@ def test_prefix_does_not_match_a_word_that_lacks_its_marks(tmp_path, word, prefi
         ("ខ្ញុំស្រឡាញ់អ្នក", "ខ្ញុំ ស្រឡាញ់ អ្នក"),
         ("我今天去北京。𠮷", "我 今天 去 北京 𠮷"),
         ("今日はごはんを", "今日 は ごはん を"),
+        ("invalid\udcfebyte", "invalid byte"),
         ("well - no--yes, 'so' 3.5", "well no yes so 3.5"),
         ("\u200fשלום\u200f hand\u00adbook cafe\u0301", "שלום handbook café"),
     ],

@@ -89,6 +89,8 @@ def split_word_keys(line: str) -> list[str]:
 
 def _split_chunk(chunk: str, starts_sentence: bool) -> tuple[tuple[TypedWord, ...], bool]:
     """Return the words of `chunk`, and whether the next chunk starts a sentence."""
+    if chunk.isascii() and chunk.isalpha():  # the same result, faster
+        return (TypedWord(chunk.lower(), chunk, True, starts_sentence),), False
     parts = EMOJI_PATTERN.split(_LAYOUT_PATTERN.sub("", chunk))  # emoji have the odd indices
     text = "\u200b".join(parts[::2])
     is_plain = (
@@ -113,7 +115,9 @@ _split_cached_chunk = functools.lru_cache(_CACHE_SIZE)(_split_chunk)
 
 def _segment_words(text: str) -> Iterator[str]:
     start = 0
-    for segment in WordBreaker(_JOINER_PATTERN.sub("'", text), ""):
+    # ICU refuses a lone surrogate, which an invalid byte in a command's argument becomes.
+    tailored = _JOINER_PATTERN.sub("'", text).encode(errors="replace").decode()
+    for segment in WordBreaker(tailored, ""):
         if _WORD_CHARACTER_PATTERN.search(segment):
             yield text[start : start + len(segment)]
         start += len(segment)
