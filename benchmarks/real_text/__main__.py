@@ -16,7 +16,12 @@ from benchmarks.real_text.corpus import download_corpora
 from benchmarks.real_text.evaluation import measure_phone
 from benchmarks.real_text.fitting import write_coefficients
 from benchmarks.real_text.fleet import Fleet
-from benchmarks.real_text.methods import SAMPLE_INTERVAL, get_label_log, get_network
+from benchmarks.real_text.methods import (
+    SAMPLE_INTERVAL,
+    get_label_log,
+    get_network,
+    measure_label_bytes,
+)
 from benchmarks.real_text.network_run import replay_votes, run_learners
 from benchmarks.real_text.report import Results, write_report
 
@@ -48,6 +53,7 @@ def compare_methods(
     with ProcessPoolExecutor(worker_count) as pool:
         click.echo("pretraining and voting", err=True)
         list(pool.map(_prepare_fleet, fleets, [corpora] * len(seeds), seeds))
+        results.byte_counts["labels"] = [measure_label_bytes(fleets[0])]
         click.echo("training the shared networks", err=True)
         list(pool.map(get_network, *zip(*networks, strict=True)))
         get_network(fleets[0], "bridge", pool)

@@ -18,6 +18,7 @@ from tallynet.learning.learner import Array, State
 from tallynet.learning.text import START_CLASS
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.histogram import count_votes, merge_tallies
+from tallynet.tally.labels import Labels, encode_labels
 
 FEDADAM_OPTIONS = {
     "fedadam": FedAdamOptions(1600),
@@ -41,6 +42,26 @@ def get_label_log(fleet: Fleet, name: str) -> LabelLog:
         return LabelLog().append_rounds(task, None, run_rounds(task, voters))._asdict()
 
     return LabelLog.from_state(fleet.get_arrays(f"labels-{name}", compute_log))
+
+
+def measure_label_bytes(fleet: Fleet) -> float:
+    """Return a phone's mean payload for all rounds: its encoded votes, and the encoded labels."""
+
+    def compute_size() -> State:
+        task, sizes = fleet.task, []
+        codec = VectorCodec(task.probe_count, task.class_count, None)
+
+        def measure_votes(_: int, votes: Array) -> None:
+            payloads = (codec.encode_slices(vote, 1)[0] for vote in votes[::SAMPLE_INTERVAL])
+            sizes.append(np.mean([len(payload) for payload in payloads]))
+
+        voters = [fleet.read_text(index).voter for index in range(len(fleet.phones))]
+        for _, labels, exponents in run_rounds(task, voters, measure_votes):
+            sizes.append(len(encode_labels(Labels(labels, exponents), codec)))
+            codec = VectorCodec(task.probe_count, task.class_count, labels)
+        return {"byte_count": np.sum(sizes)}
+
+    return float(fleet.get_arrays("label-bytes", compute_size)["byte_count"])
 
 
 @functools.lru_cache(maxsize=8)

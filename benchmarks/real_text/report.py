@@ -153,7 +153,7 @@ def _plot_gains(results: Results) -> Figure:
     titles = {
         "fedadam": f"FedAdam, {megabytes['fedadam']:.0f} MB",
         "quantized": f"quantized FedAdam, {megabytes['quantized']:.1f} MB",
-        "labels": "label voting",
+        "labels": f"label voting, {megabytes['labels']:.1f} MB",
         "placebo": "public text votes",
     }
     gains, errors = measure_gains(list(titles))
