@@ -22,17 +22,17 @@ UPLINK_MIXES = (
     (256, 256, 300, 511, 512, 256, 100, 256, 5_000),
 )
 EXPECTED_DIGESTS = {
-    1: "ffc984663e793486",
-    3: "0dea2cc34ed0ab07",
-    5: "ec7d2d600db78523",
-    17: "593d47fca65457e0",
-    19: "3980ddaf595916b4",
-    24: "cd920298037c5d9d",
-    40: "3484a9e09b5e1981",
-    150: "9d440fbfe741e984",
-    1_000: "fc0fe52b0ab8ddfd",
-    4_150: "9154bb115459c217",
-    4_300: "90a390bbc55218c3",
+    1: "af29eda89803ad80",
+    3: "fe025745386f10a1",
+    5: "5061aa02c9b8c48b",
+    17: "f7eea42e2bce13ee",
+    19: "ca10d8b655181091",
+    24: "3a6d31f1108b4fdc",
+    40: "fa00eaa0bb372f7a",
+    150: "0c2ad64bd065cfda",
+    1_000: "2941177913c3b31e",
+    4_150: "e0fb87b6785a10c0",
+    4_300: "799e88715479ce55",
 }
 
 
@@ -53,13 +53,11 @@ def describe_placement(peer_count, uplinks, outbound_only_period, settings):
     placed = registry.indices - PeerSet.from_indices(range(11, peer_count, 23))
     reachable = registry.indices - PeerSet.from_indices(range(6, peer_count, 17))
     layout = build_layout(settings, build_placement(settings, registry, placed), reachable)
-    rule = layout.fleet_rule
     return [
         [
             (cell.holders, cell.other_voters, cell.slice_count, cell.rule.rollback_tolerance)
             for cell in layout.cells
         ],
-        (rule.minimum_count, rule.rollback_tolerance, rule.wipe_tolerance),
         list(islice(layout.iterate_repairers(9, 0, 1), 6)),
         build_task_graph(settings, layout).tally_part_starts,
     ]

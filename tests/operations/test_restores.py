@@ -258,8 +258,8 @@ def test_dead_peer_is_removed_from_a_network_that_a_reboot_has_stopped(create_ne
     network.start_peers([0], is_ready=False)
     with pytest.raises(ClientError):
         network.clients[1].submit_vote(2, np.full(PROBE_COUNT, 2), timeout=0)
-    wait_until(lambda: network.clients[1].get_status().cause == "no_quorum")
-    assert "restarted: 1" in network.clients[1].get_status().progress.reason
+    wait_until(lambda: "restarted: 1" in network.clients[1].get_status().progress.reason)
+    assert network.clients[1].get_status().cause == "no_quorum"
     options = ["--after-round=1", "--lost=2"]
     assert "but answer: 0" in network.recover(1, *options, "--lost=0", "--timeout=8", exit_code=1)
 
