@@ -201,6 +201,11 @@ class Timing:
         return self.abort_timeout_seconds
 
     @property
+    def late_upload_timeout_seconds(self) -> float:
+        """How long after the straggler timeout a vote that was announced before it may arrive."""
+        return 2 * self.takeover_delay_seconds
+
+    @property
     def drain_timeout_seconds(self) -> float:
         """How long a checkpoint waits for the uploads in progress. Later votes wait for it."""
         return self.ping_interval_seconds / 2

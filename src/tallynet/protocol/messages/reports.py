@@ -39,7 +39,7 @@ class CellReport(AttemptMessage, tag=23):
 class ClosingStage(enum.IntEnum):
     OPEN = 0
     DRAINING = 1  # the quorum has voted: close once no further vote is expected
-    FORCED = 2  # the straggler timeout has passed: close now
+    FORCED = 2  # the straggler timeout has passed: wait only for the announced votes
     CHECKPOINT = 3  # the attempt continues at the next height: close once the uploads have arrived
 
 

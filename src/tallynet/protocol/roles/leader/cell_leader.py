@@ -120,6 +120,8 @@ class CellLeader:
         self.is_leading = False
         self._stage = ClosingStage.OPEN
         self._drain_deadline = math.inf  # of a checkpoint
+        self._timely_voters: set[int] = set()  # they have voted before the straggler timeout
+        self._upload_deadline = -math.inf  # for their votes
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
@@ -241,6 +243,9 @@ class CellLeader:
             if self._stage is ClosingStage.CHECKPOINT:
                 self._drain_deadline = self._clock.now + self._timing.drain_timeout_seconds
                 self._clock.schedule_check(self._clock.now)
+            elif self._stage is ClosingStage.FORCED:
+                self._timely_voters = {*self._tracker.announced}
+                self._upload_deadline = self._clock.now + self._timing.late_upload_timeout_seconds
             self._migrations.repeat_old_searches()
         self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         if not self.is_leading:
@@ -426,6 +431,10 @@ class CellLeader:
 
     def _should_close(self, proposed: CellState, batch: Admissions, is_drained: bool) -> bool:
         if self._stage is ClosingStage.OPEN:
+            return False
+        if self._clock.now < self._upload_deadline and self._timely_voters.intersection(
+            self._list_pending_voters()
+        ):
             return False
         if self._stage is ClosingStage.DRAINING:
             missing = self._unlisted - proposed.voters - PeerSet.from_indices(batch)
