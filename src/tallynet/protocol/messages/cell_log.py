@@ -6,16 +6,19 @@ from tallynet.consensus.messages import Ballot, Log, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.messages.base import AttemptMessage, TallyMessage
+from tallynet.protocol.records.cell_log import Admissions
 
 
 class AppendReference(Struct, frozen=True, array_like=True, tag=2):
-    """An Accept of one entry, without the vote ids: the receiver has them with its fragments."""
+    """An Accept of one entry, without the vote ids that the receiver has with its fragments."""
 
     ballot: Ballot
     start: Natural
     voters: PeerSet
     is_close: bool
     entry_hash: bytes
+    lacking_holders: PeerSet
+    unreported: Admissions  # the votes for which the receiver has sent no receipt
 
 
 class LogReference(Struct, frozen=True, array_like=True, tag=3):

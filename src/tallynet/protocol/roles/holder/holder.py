@@ -144,9 +144,9 @@ class Holder:
         """Replace a reference by its entries. The leader sends them in full if that fails."""
         match request:
             case AppendReference(ballot, start, voters, is_close, entry_hash):
-                vote_ids = dict(self._store.fragments.keys())
+                vote_ids = dict(self._store.fragments.keys()) | request.unreported
                 admissions = {voter: vote_ids[voter] for voter in voters if voter in vote_ids}
-                entry = encode_value(CellEntry(admissions, is_close))
+                entry = encode_value(CellEntry(admissions, is_close, request.lacking_holders))
                 if compute_entry_hash(entry) == entry_hash:
                     return Accept(ballot, start, (entry,))
                 self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)

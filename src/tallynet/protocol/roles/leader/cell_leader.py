@@ -427,7 +427,7 @@ class CellLeader:
             required_count = count_required_holders(self._epoch.layout, self._cell)
             lacking_holders = self._tracker.find_lacking_holders(batch, required_count)
             entry = CellEntry(batch, is_close, lacking_holders)
-            self._log.append_entry(entry, self._tracker.find_holders(batch))
+            self._log.append_entry(entry, self._tracker.find_unreported_votes(batch))
 
     def _should_close(self, proposed: CellState, batch: Admissions, is_drained: bool) -> bool:
         if self._stage is ClosingStage.OPEN:

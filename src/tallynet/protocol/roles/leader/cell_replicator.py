@@ -1,7 +1,7 @@
 """Runs the leader's side of the cell's log: ballots, retransmission and commits."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from random import Random
 
 from tallynet.consensus.leader import Leader
@@ -80,8 +80,8 @@ class CellReplicator:
         length = max(1, self._applied_length)
         return PeerSet.from_indices(h for h, n in self._lengths.items() if n >= length)
 
-    def append_entry(self, entry: CellEntry, informed_holders: PeerSet) -> None:
-        """`informed_holders` have a fragment of each vote of `entry`, whose voters ascend."""
+    def append_entry(self, entry: CellEntry, unreported: Mapping[int, Admissions]) -> None:
+        """The voters of `entry` ascend. `unreported` has, by holder, the votes that it may lack."""
         leader = self._leader
         assert leader is not None and self.proposed is not None
         start, encoded_entry = len(leader.entries), encode_value(entry)
@@ -89,15 +89,13 @@ class CellReplicator:
         leader.append_entry(encoded_entry)
         voters = PeerSet.from_indices(entry.admissions)
         entry_hash = compute_entry_hash(encoded_entry)
-        append = AppendReference(leader.ballot, start, voters, entry.is_close, entry_hash)
+        fields = (leader.ballot, start, voters, entry.is_close, entry_hash, entry.lacking_holders)
         for holder in self._cell.holders:  # fastest first
             if not self._detector.watch_peer(holder):
                 continue
-            request: AcceptorRequest = append
+            request: AcceptorRequest = AppendReference(*fields, unreported.get(holder, {}))
             if start and not self._has_been_sent(holder, start):  # it has missed entries
                 request = leader.build_accept(self._lengths.get(holder, 0))
-            elif holder not in informed_holders or entry.lacking_holders:  # not in a reference
-                request = leader.build_accept(start)
             self._send_request(holder, request, start + 1)
         self._progress_time = self._clock.now
 

@@ -126,6 +126,15 @@ class DispersalTracker:
             h for h, index in self._fragment_indices.items() if bitmap >> index & 1
         )
 
+    def find_unreported_votes(self, votes: Admissions) -> dict[int, Admissions]:
+        """Return, by holder, those of `votes` of which it has not reported its own fragment."""
+        holders, unreported = self._cell.holders, defaultdict[int, Admissions](dict)
+        all_indices = PeerSet.from_range(0, len(holders))
+        for voter, vote_id in votes.items():
+            for index in all_indices - PeerSet(self._receipts[voter, vote_id].own_bitmap):
+                unreported[holders[index]][voter] = vote_id
+        return unreported
+
     def find_lacking_holders(self, votes: Admissions, required_count: int) -> PeerSet:
         """Return the holders without a receipt for a vote that has fewer than `required_count`."""
         bitmap = -1
