@@ -35,6 +35,7 @@ class ReceiptReporter:
         self._awaited = set(unlisted).difference(voter for voter, _ in store.fragments)
         self._absent = set(cell.voters & store.epoch.layout.absent)
         self._unreported: dict[FragmentKey, None] = {}
+        self._is_compact = True  # as last requested
 
     @property
     def awaited_count(self) -> int:
@@ -58,19 +59,20 @@ class ReceiptReporter:
         keys = [
             (*vote, index) for vote in fragments if vote[0] in voters for index in fragments[vote]
         ]
-        self._send_receipts(sender, keys, request.is_compact)
+        self._is_compact = request.is_compact
+        self._send_receipts(sender, keys)
 
     def report_last_votes(self, leader: int) -> bool:
         """Return whether anything was reported."""
         if is_due := bool(self._unreported) and self.awaited_count <= MAX_AWAITED_VOTE_COUNT:
-            self._send_receipts(leader, list(self._unreported), is_compact=False)
+            self._send_receipts(leader, list(self._unreported))
         return is_due
 
-    def _send_receipts(self, leader: int, keys: Iterable[FragmentKey], is_compact: bool) -> None:
+    def _send_receipts(self, leader: int, keys: Iterable[FragmentKey]) -> None:
         groups: dict[object, list[FragmentKey]] = defaultdict(list)
         for key in keys:
             self._unreported.pop(key, None)
-            groups[key[2] if is_compact else key].append(key)
+            groups[key[2] if self._is_compact else key].append(key)
         receipts = [
             Receipt(
                 group[0][2], [key[0] for key in group], combine_vote_ids([key[1] for key in group])

@@ -9,7 +9,12 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import DispersalRequest, FragmentHolders, Receipts
+from tallynet.protocol.messages.dispersal import (
+    DispersalRequest,
+    FragmentHolders,
+    Receipt,
+    Receipts,
+)
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, VoteId, combine_vote_ids
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -49,6 +54,8 @@ class DispersalTracker:
         self._cell = cell
         self._fragment_indices = {holder: index for index, holder in enumerate(cell.holders)}
         self._receipts: dict[tuple[int, VoteId], _Receipts] = defaultdict(_Receipts)
+        # By voter: the compact receipts, with their holders, that wait for its announcement.
+        self._early_receipts: defaultdict[int, dict[tuple[int, int], Receipt]] = defaultdict(dict)
         self._retries = detector.create_retries()
         self._unreachable = NO_PEERS
         self._reachable_bitmap = (1 << len(cell.holders)) - 1
@@ -61,6 +68,8 @@ class DispersalTracker:
             if voter not in self._committed:
                 self.uncommitted[voter] = (vote_id, announcer)
             self._receipts[voter, vote_id].progress_time = self.progress_time = self._clock.now
+        for (holder, _), receipt in self._early_receipts.pop(voter, {}).items():
+            self._check_receipt(holder, receipt)
         self._check_vote(voter)
 
     def withdraw_announcements(self, announcer: int, is_own: bool) -> None:
@@ -89,16 +98,23 @@ class DispersalTracker:
     def handle_receipts(self, sender: int, message: Receipts) -> None:
         if sender not in self._fragment_indices:
             raise RemoteProtocolError(f"peer {sender} is no holder of cell {self._cell.index}")
-        for index, voters, checksum in message.receipts:
-            vote_ids = [checksum]
-            if len(voters) > 1:
-                vote_ids = [self.announced[v][0] if v in self.announced else b"" for v in voters]
-            if combine_vote_ids(vote_ids) != checksum:  # some voter has sent two vectors
-                self._outbox.count_mark(Mark.RECEIPTS_MISMATCHED)
-                self.is_compact = False
-            elif index < len(self._fragment_indices):
-                for voter, vote_id in zip(voters, vote_ids, strict=True):
-                    self._add_receipt(sender, voter, vote_id, index)
+        for receipt in message.receipts:
+            self._check_receipt(sender, receipt)
+
+    def _check_receipt(self, holder: int, receipt: Receipt) -> None:
+        index, voters, checksum = receipt
+        vote_ids = [checksum]
+        if len(voters) > 1:
+            if (unknown := next((v for v in voters if v not in self.announced), None)) is not None:
+                self._early_receipts[unknown][holder, index] = receipt
+                return
+            vote_ids = [self.announced[voter][0] for voter in voters]
+        if combine_vote_ids(vote_ids) != checksum:  # some voter has sent two vectors
+            self._outbox.count_mark(Mark.RECEIPTS_MISMATCHED)
+            self.is_compact = False
+        elif index < len(self._fragment_indices):
+            for voter, vote_id in zip(voters, vote_ids, strict=True):
+                self._add_receipt(holder, voter, vote_id, index)
 
     def _add_receipt(self, holder: int, voter: int, vote_id: VoteId, index: int) -> None:
         receipts = self._receipts[voter, vote_id]
