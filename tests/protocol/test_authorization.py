@@ -59,6 +59,11 @@ TYPES_BY_ROLES = [
         " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
+    (
+        SERVERS,
+        "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
+        " SignatureRequest SignatureReply",
+    ),
     (CELL, "AdmitRequest Upload"),
     (
         HOLDERS,

@@ -22,6 +22,8 @@ from tallynet.cli.recover import recover_without_quorum
 from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
+from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME
+from tallynet.cluster.gateways import SERVER_LIST_NAME
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
 from tallynet.cluster.locks import require_unlocked
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
@@ -78,6 +80,11 @@ cluster.add_command(recover_without_quorum)
     type=PORT,
     show_default=str(roster.DEFAULT_FIRST_API_PORT),
     help="With --peers: the API port of peer 0.",
+)
+@click.option(
+    "--gateway-port",
+    type=PORT,
+    help="Serve phones over HTTPS from the first 15 servers. Those of one host count up from it.",
 )
 @click.option("--probes", "probe_count", default=DEFAULTS.probe_count, help="Length of a vote.")
 @click.option("--classes", "class_count", default=DEFAULTS.class_count, help="Number of classes.")
@@ -145,6 +152,7 @@ def initialize_cluster(
     roster_path: Path | None,
     first_port: int | None,
     first_api_port: int | None,
+    gateway_port: int | None,
     roster_encoding: str,
     allows_single_server: bool,
     **setting_values: Any,
@@ -174,11 +182,16 @@ def initialize_cluster(
         settings = Settings(**setting_values)
     except ValueError as error:
         raise click.UsageError(str(error)) from error
-    create_cluster(directory, entries, settings)
+    create_cluster(directory, entries, settings, gateway_port)
     click.echo(
         f"Created {format_count(len(entries), 'peer')} in {directory}.\n"
         f"{directory / OPERATOR_KEY_NAME} signs joins and removals; copy it to no peer."
     )
+    if gateway_port is not None:
+        click.echo(
+            f"Phones need {directory / SERVER_LIST_NAME}. {directory / AUTHORITY_KEY_NAME} signs "
+            "later lists; keep it like the operator key."
+        )
     _describe_acceptors(entries, settings)
     if len(entries) < settings.minimum_label_votes:
         click.echo(

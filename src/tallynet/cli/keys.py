@@ -158,5 +158,6 @@ def _describe_order(order: KeyOrder) -> str:
         "rotate": f"operator key {key_id}",
         "enroll": f"enrollment key {key_id}, for peers {order.first_index} to {last_index}",
         "revoke": f"revocation of enrollment key {key_id}",
+        "publish": f"server list {key_id}",
     }
     return f"order {order.sequence}: {descriptions[order.action]}"

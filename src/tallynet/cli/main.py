@@ -15,6 +15,7 @@ SUBCOMMANDS = {
     "cluster": "tallynet.cli.cluster:cluster",
     "dashboard": "tallynet.cli.dashboard:run_dashboard",
     "demo": "tallynet.cli.demo:run_demo_command",
+    "gateway": "tallynet.cli.gateway:gateway",
     "keys": "tallynet.cli.keys:keys",
     "learn": "tallynet.cli.learn:learn",
     "membership": "tallynet.cli.membership:membership",

@@ -26,6 +26,13 @@ def peer() -> None:
     help="Bind this address, to which a load balancer or a container forwards the registered one.",
 )
 @click.option(
+    "--gateway-listen",
+    "gateway_address",
+    type=SocketAddress.parse_text,
+    metavar="HOST:PORT",
+    help="Serve phones at this address, in place of the registered host and the gateway's port.",
+)
+@click.option(
     "--metrics-listen",
     "metrics_address",
     type=SocketAddress.parse_text,

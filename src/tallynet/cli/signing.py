@@ -8,6 +8,7 @@ import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY
 from tallynet.client import Client
+from tallynet.cluster.gateway_authority import AUTHORITY_CERTIFICATE_NAME, AUTHORITY_KEY_NAME
 from tallynet.cluster.ledger import LEDGER_NAME, NEXT_INDEX_NAME
 from tallynet.cluster.manifest import MANIFEST_NAME, OPERATOR_KEY_NAME
 from tallynet.cluster.signer import ENROLLMENT_KEY_NAME, NEXT_OPERATOR_KEY_NAME
@@ -40,7 +41,15 @@ def wait_for_status(
 def check_output_path(directory: Path, output: Path) -> None:
     """Protect the files that cannot be recreated, and fail before anything is signed."""
     key_names = (OPERATOR_KEY_NAME, NEXT_OPERATOR_KEY_NAME, ENROLLMENT_KEY_NAME)
-    names = (*key_names, LEDGER_NAME, NEXT_INDEX_NAME, GENESIS_NAME, MANIFEST_NAME)
+    authority_names = (AUTHORITY_KEY_NAME, AUTHORITY_CERTIFICATE_NAME)
+    names = (
+        *key_names,
+        *authority_names,
+        LEDGER_NAME,
+        NEXT_INDEX_NAME,
+        GENESIS_NAME,
+        MANIFEST_NAME,
+    )
     if output.resolve() in {(directory / name).resolve() for name in names}:
         raise OperatorError(f"--output {output} belongs to the cluster; name another file")
     if not output.parent.is_dir():

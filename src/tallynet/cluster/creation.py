@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
+from tallynet.cluster.gateways import InitialGateways, add_signing_key, assign_gateway_ports
 from tallynet.cluster.ledger import Ledger, write_ledger
 from tallynet.cluster.manifest import (
     OPERATOR_KEY_NAME,
@@ -45,8 +46,16 @@ def build_peer_config(member: Member, api_port: int, key_orders: KeyOrders = ())
     return PeerConfig(member=member, api_port=api_port, api_token=token, key_orders=key_orders)
 
 
-def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Settings) -> Cluster:
-    """Create the keys and the directory of every peer. A failure leaves `directory` unchanged."""
+def create_cluster(
+    directory: Path,
+    roster: Sequence[RosterEntry],
+    settings: Settings,
+    gateway_port: int | None = None,
+) -> Cluster:
+    """Create the keys and the directory of every peer. A failure leaves `directory` unchanged.
+
+    With `gateway_port`, the first servers are gateways, and intermittent peers can be their phones.
+    """
     validate_reachability(roster)
     with stage_directory(directory) as staging_path:
         operator_key = generate_operator_key()
@@ -54,7 +63,13 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
         members = tuple(
             build_member(index, keys[index].public_key, entry) for index, entry in enumerate(roster)
         )
-        genesis = Genesis(settings, operator_key.public_key, members)
+        gateways, server_list = None, b""
+        if gateway_port is not None:
+            ports = assign_gateway_ports(roster, gateway_port)
+            members = tuple(map(add_signing_key, members, keys))
+            gateways = InitialGateways(staging_path, members, keys, ports, settings)
+            server_list = gateways.server_list
+        genesis = Genesis(settings, operator_key.public_key, members, server_list)
         genesis_digest, genesis_writer = genesis.compute_digest(), GenesisWriter(genesis.encoded)
         (staging_path / PEERS_NAME).mkdir()
         peers: list[PeerEntry] = []
@@ -64,6 +79,8 @@ def create_cluster(directory: Path, roster: Sequence[RosterEntry], settings: Set
             path = staging_path / peers[-1].directory
             write_peer_files(path, config, key.private_key, genesis_digest)
             genesis_writer.write_copy(path / GENESIS_NAME)
+            if gateways is not None:
+                gateways.write_peer_files(path, member, key.private_key)
             if len(peers) == 1:
                 require_space(path, len(roster) - 1, directory)
         write_manifest(staging_path, peers)

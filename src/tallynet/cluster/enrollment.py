@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta, Struct, field
 from msgspec.structs import astuple, replace
 
-from tallynet.cluster.creation import build_peer_config
+from tallynet.cluster.creation import build_member, build_peer_config
 from tallynet.cluster.roster import RosterEntry
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Genesis, Member
@@ -36,9 +36,14 @@ from tallynet.runtime.keys import generate_peer_key
 REQUEST_NAME = "request.json"
 
 
-class JoinRequest(Struct, frozen=True):
+class JoinRequest(Struct, frozen=True, omit_defaults=True):
     public_key: Annotated[bytes, Meta(min_length=32, max_length=32)]
     entry: RosterEntry
+    signing_key: bytes = b""  # of a phone that uses docs/voter-protocol.md
+
+    def build_member(self, index: int) -> Member:
+        member = build_member(index, self.public_key, self.entry)
+        return replace(member, signing_key=self.signing_key)
 
 
 class Certificates(Struct, frozen=True, dict=True):

@@ -33,7 +33,7 @@ def add_enrollment_key(
     with stage_directory(enrollment_directory) as path, open_signer(directory, client) as signer:
         indices = signer.allocate_indices(capacity)
         order = KeyOrder(0, "enroll", key.public_key, indices.start, indices.stop)
-        orders = _append_order(signer, order)
+        orders = append_order(signer, order)
         write_ledger(path, replace(signer.ledger, next_index=indices.start))
         write_new_file(path / ENROLLMENT_KEY_NAME, key.private_key)
         write_new_file(path / GENESIS_NAME, signer.genesis.encoded, PUBLIC_FILE_MODE)
@@ -50,7 +50,7 @@ def revoke_enrollment_key(
         if (public_key := keys.get(key_id.lower())) is None:
             expected = f"one of {', '.join(keys)}" if keys else "a key of `tallynet keys add`"
             raise OperatorError(f"the key is {key_id!r}; expected {expected}")
-        return _append_order(signer, KeyOrder(0, "revoke", public_key))
+        return append_order(signer, KeyOrder(0, "revoke", public_key))
 
 
 def rotate_operator_key(directory: Path, client: Client | None = None) -> list[KeyOrder]:
@@ -59,12 +59,12 @@ def rotate_operator_key(directory: Path, client: Client | None = None) -> list[K
     with open_signer(directory, client) as signer:
         if sum(order.action == "rotate" for order in signer.keyring.orders) >= MAX_ROTATION_COUNT:
             raise OperatorError(f"a network's key can be rotated only {MAX_ROTATION_COUNT} times")
-        orders = _append_order(signer, KeyOrder(0, "rotate", key.public_key))
+        orders = append_order(signer, KeyOrder(0, "rotate", key.public_key))
         replace_file(locate_next_operator_key(directory), key.private_key)
     return orders
 
 
-def _append_order(signer: Signer, order: KeyOrder) -> list[KeyOrder]:
+def append_order(signer: Signer, order: KeyOrder) -> list[KeyOrder]:
     """Return all orders, so that the network cannot miss an earlier one that was not submitted.
 
     The sequence is the time, so that it also exceeds those that a restored ledger has lost.

@@ -12,6 +12,7 @@ from tallynet.cluster.roster import LOOPBACK_HOST
 from tallynet.errors import OperatorError
 from tallynet.runtime.descriptors import require_descriptors
 from tallynet.runtime.directory import load_peer_config, load_peer_directory
+from tallynet.runtime.gateway.config import read_gateway_config
 from tallynet.runtime.hosts import find_own_addresses, get_family
 from tallynet.runtime.limits import TransportLimits
 
@@ -28,13 +29,15 @@ def check_machine(cluster: Cluster) -> None:
     members = load_peer_directory(directories[0]).genesis.members
     _check_descriptor_limit(len(members))
     addresses: dict[str, list[str]] = {}  # by host
-    for config in map(load_peer_config, directories):
-        member = config.member
+    for directory in directories:
+        member = (config := load_peer_config(directory)).member
         if member.is_dialable:
             if member.host not in addresses:
                 addresses[member.host] = find_own_addresses(member, members)
             for address in addresses[member.host]:
                 _check_port(member.index, "port", address, config.listen_port or member.port)
+                if (gateway := read_gateway_config(directory)) is not None:
+                    _check_port(member.index, "gateway port", address, gateway.port)
         _check_port(member.index, "api_port", LOOPBACK_HOST, config.api_port)
 
 

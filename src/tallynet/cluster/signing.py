@@ -6,10 +6,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tallynet.client import Client
-from tallynet.cluster.creation import build_member
 from tallynet.cluster.enrollment import Certificates, JoinRequest
 from tallynet.cluster.roster import fold_cohort
-from tallynet.cluster.signer import open_signer, sign_as_operator
+from tallynet.cluster.signer import Signer, open_signer, sign_as_operator
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.records.permission import TallyPermission
@@ -26,54 +25,58 @@ def sign_requests(
     `directory` is the operator's or an enrollment key's; `open_signer` describes `client`.
     """
     with open_signer(directory, client, needs_operator=False) as signer:
-        genesis, ledger = signer.genesis, signer.ledger
-        duplicates = {member.public_key: member.index for member in ledger.duplicates}
-        members = {member.public_key: member for member in (*genesis.members, *ledger.joins)}
-        listeners = {
-            (member.host, member.port): member.index
-            for member in members.values()
-            if member.is_dialable and member.index not in ledger.removed_indices
-        }
-        cohorts = {member.cohort for member in members.values()}
-        spellings = {fold_cohort(cohort): cohort for cohort in sorted(cohorts)}
-        certificates: list[Member] = []
-        for path in request_paths:
-            request = read_document(path, JoinRequest)
-            if (index := duplicates.get(request.public_key)) is not None:
-                raise OperatorError(
-                    f"{path} has a certificate for index {index}, which was issued twice and "
-                    "belongs to another device; make a new request"
-                )
-            if (member := members.get(request.public_key)) is None:
-                (index,) = signer.allocate_indices(1)
-                member = build_member(index, request.public_key, request.entry)
-                _reserve_address(path, member, listeners)
-                if member.cohort not in cohorts:
-                    _reserve_cohort_spelling(path, member.cohort, spellings)
-                member = signer.sign_change(member)
-                members[member.public_key] = member
-                ledger.joins.append(member)
-            elif member.index in ledger.removed_indices:
-                raise OperatorError(
-                    f"{path} has the revoked key of peer {member.index}; make a new request"
-                )
-            elif replace(member, signature=b"") != build_member(
-                member.index, request.public_key, request.entry
-            ):
-                raise OperatorError(
-                    f"{path} has the key of peer {member.index} but differs from its certificate"
-                )
-            elif member.index >= len(genesis.members) and not signer.keyring.is_authorized(member):
-                if member.index not in signer.indices:
-                    raise OperatorError(
-                        f"{path} has a certificate for index {member.index} from a key that is "
-                        "revoked or rotated; sign it again with the operator's directory"
-                    )
-                member = signer.sign_change(member)  # its key has been revoked or rotated since
-            certificates.append(member)
+        requests = ((str(path), read_document(path, JoinRequest)) for path in request_paths)
+        members = certify_requests(signer, requests)
     return Certificates(
-        genesis.encoded, certificates, ledger.list_contacts(), signer.keyring.orders
+        signer.genesis.encoded, members, signer.ledger.list_contacts(), signer.keyring.orders
     )
+
+
+def certify_requests(signer: Signer, requests: Iterable[tuple[str, JoinRequest]]) -> list[Member]:
+    """Each request comes with the name of its source, for error messages."""
+    genesis, ledger = signer.genesis, signer.ledger
+    duplicates = {member.public_key: member.index for member in ledger.duplicates}
+    members = {member.public_key: member for member in (*genesis.members, *ledger.joins)}
+    listeners = {
+        (member.host, member.port): member.index
+        for member in members.values()
+        if member.is_dialable and member.index not in ledger.removed_indices
+    }
+    cohorts = {member.cohort for member in members.values()}
+    spellings = {fold_cohort(cohort): cohort for cohort in sorted(cohorts)}
+    certificates: list[Member] = []
+    for source, request in requests:
+        if (index := duplicates.get(request.public_key)) is not None:
+            raise OperatorError(
+                f"{source} has a certificate for index {index}, which was issued twice and "
+                "belongs to another device; make a new request"
+            )
+        if (member := members.get(request.public_key)) is None:
+            (index,) = signer.allocate_indices(1)
+            member = request.build_member(index)
+            _reserve_address(source, member, listeners)
+            if member.cohort not in cohorts:
+                _reserve_cohort_spelling(source, member.cohort, spellings)
+            member = signer.sign_change(member)
+            members[member.public_key] = member
+            ledger.joins.append(member)
+        elif member.index in ledger.removed_indices:
+            raise OperatorError(
+                f"{source} has the revoked key of peer {member.index}; make a new request"
+            )
+        elif replace(member, signature=b"") != request.build_member(member.index):
+            raise OperatorError(
+                f"{source} has the key of peer {member.index} but differs from its certificate"
+            )
+        elif member.index >= len(genesis.members) and not signer.keyring.is_authorized(member):
+            if member.index not in signer.indices:
+                raise OperatorError(
+                    f"{source} has a certificate for index {member.index} from a key that is "
+                    "revoked or rotated; sign it again with the operator's directory"
+                )
+            member = signer.sign_change(member)  # its key has been revoked or rotated since
+        certificates.append(member)
+    return certificates
 
 
 def sign_removals(
@@ -117,19 +120,19 @@ def sign_tally_permission(directory: Path, round_number: int, reader: int) -> st
     return sign_as_operator(directory, TallyPermission(round_number, reader)).format_text()
 
 
-def _reserve_cohort_spelling(path: Path, cohort: str, spellings: dict[str, str]) -> None:
+def _reserve_cohort_spelling(source: str, cohort: str, spellings: dict[str, str]) -> None:
     """A second spelling would be another cohort, which `cohort_minimum_percent` would wait for."""
     if (expected := spellings.setdefault(fold_cohort(cohort), cohort)) != cohort:
         raise OperatorError(
-            f"{path}: cohort is {cohort!r}, and other peers have {expected!r}; expected one "
+            f"{source}: cohort is {cohort!r}, and other peers have {expected!r}; expected one "
             "spelling, or distinct names"
         )
 
 
-def _reserve_address(path: Path, member: Member, listeners: dict[tuple[str, int], int]) -> None:
+def _reserve_address(source: str, member: Member, listeners: dict[tuple[str, int], int]) -> None:
     if member.is_dialable:
         owner = listeners.setdefault((member.host, member.port), member.index)
         if owner != member.index:
             raise OperatorError(
-                f"{path}: port {member.port} on host {member.host} belongs to peer {owner}"
+                f"{source}: port {member.port} on host {member.host} belongs to peer {owner}"
             )

@@ -38,6 +38,7 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
+from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUpload
 from tallynet.protocol.messages.history import (
     ConfirmationReply,
     ConfirmationRequest,
@@ -76,6 +77,7 @@ from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
 from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
 from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
+from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
 from tallynet.protocol.roles.maintenance.confirmation_exchange import ConfirmationExchange
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
@@ -236,6 +238,7 @@ class Attempt:
             leases,
             self.relay.has_proposal,
             lambda: self._proposer.supervisor.quorum_time,
+            PhoneAdmissionReporter(environment, detector, height, history.keyring),
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )
@@ -283,6 +286,8 @@ class Attempt:
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: self._handle_upload,
+            PhoneAdmitRequest: self.cell_leader.handle_phone_request,
+            PhoneUpload: self._disperser.handle_phone_upload,
             UploadRequest: self._handle_upload_request,
             StoreFragments: self._handle_fragments,
             ReceiptRequest: self.holder.handle_receipt_request,

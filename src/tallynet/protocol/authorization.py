@@ -20,6 +20,7 @@ from tallynet.protocol.messages import (
     blobs,
     cell_log,
     dispersal,
+    gateway,
     history,
     links,
     membership,
@@ -294,6 +295,13 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.CarryRequest: Sender.is_cell_leader,
     cell_log.CellRequest: Sender.is_cell_leader,
     cell_log.CellClosed: Sender.is_cell_leader,
+    # The vote of a phone, and the certificates for phones.
+    gateway.PhoneAdmitRequest: Sender.is_server,
+    gateway.PhoneUpload: Sender.is_server,
+    gateway.PhoneUploadRequest: Sender.is_server,
+    gateway.PhoneAdmissions: Sender.is_server,
+    gateway.SignatureRequest: Sender.is_server,
+    gateway.SignatureReply: Sender.is_server,
     # Between the cells and the proposer.
     reports.CellReport: Sender.is_server_or_reporting_voter,
     reports.CloseRequest: Sender.is_server,

@@ -101,12 +101,13 @@ class Removal(Struct, frozen=True, array_like=True, omit_defaults=True):
     allows_single_server: bool = False
 
 
-class Genesis(HashedRecord, frozen=True):
+class Genesis(HashedRecord, frozen=True, omit_defaults=True):
     """The root of the hash chain of decisions. Its digest is the identity of the network."""
 
     settings: Settings
     operator_public_key: bytes
     members: Sequence[Member]
+    server_list: bytes = b""  # the first one of docs/voter-protocol.md, if the network has gateways
 
     @classmethod
     def decode_record(cls, data: bytes) -> Self:

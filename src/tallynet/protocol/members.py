@@ -29,6 +29,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     accepts_inbound: bool = True
     signature: bytes = b""  # by the operator; empty for the members of the genesis
     is_intermittent: bool = False  # it votes and reads, but is no acceptor and holds no role
+    signing_key: bytes = b""  # of a phone that uses docs/voter-protocol.md: a P-256 point
 
     @property
     def is_dialable(self) -> bool:

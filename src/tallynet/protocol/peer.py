@@ -73,6 +73,7 @@ from tallynet.protocol.records.ledger import build_own_batch
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.gateway import IGNORING_HANDLERS, Gateway
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
@@ -89,6 +90,7 @@ from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForw
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.tally.labels import Labels
+from tallynet.voter_protocol.keys import SigningKey
 
 DEFAULT_TIMING = Timing()
 _Attempt = TypeVar("_Attempt", bound=Attempt)
@@ -111,11 +113,13 @@ class Peer:
         *,
         compute_shared_secret: Callable[[bytes], bytes],
         has_acceptor_certificate: Callable[[int], bool] = lambda _: False,
+        gateway_key: SigningKey | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
 
         `compute_shared_secret` is the key agreement of this peer's private key with a public key.
         `has_acceptor_certificate` tells whether a sender has shown one that is not intermittent.
+        With `gateway_key`, the peer serves phones, and signs for them while the list has that key.
         """
         self._random = random = Random(seed)
         identity = Identity(member.index, random.getrandbits(62), member, genesis.settings, timing)
@@ -208,7 +212,27 @@ class Peer:
         # Of this height, while the proposal is missing.
         self._chosen_hash = disk.read_row(Key(Table.CHOSEN, history.height))
         self._contacts = ContactSearch(environment, detector, history, contacts)
+        self.gateway = (
+            None
+            if gateway_key is None
+            else Gateway(
+                environment,
+                self._clock,
+                detector,
+                disk,
+                history,
+                self._freshness,
+                self._finality,
+                self._labels,
+                self._height_states,
+                self._membership,
+                gateway_key,
+                lambda: self.is_ready,
+                lambda: self.lacks_quorum,
+            )
+        )
         handlers: Handlers = {
+            **(self.gateway.handlers if self.gateway else IGNORING_HANDLERS),
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
             TunnelFrame: self._handle_tunnel_frame,
@@ -342,6 +366,8 @@ class Peer:
         self._blobs.check_timeouts()
         self._height_states.check_timeouts()
         self._membership.check_timeouts()
+        if self.gateway is not None:
+            self.gateway.check_timeouts()
         self._attempt = self._attempt or self._start_attempt()
         if self._deciding_attempt is not None:
             self._deciding_attempt.check_timeouts()

@@ -27,6 +27,7 @@ from tallynet.runtime.directory import (
     load_peer_directory,
 )
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, create_file, stage_directory
+from tallynet.runtime.gateway.config import GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME
 from tallynet.runtime.storage import Storage
 
 
@@ -42,8 +43,9 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
     if not source.exists():
         raise OperatorError(f"{source} does not exist, so there is no state to back up")
     with stage_directory(output_directory) as staging_path:
-        for name in (CONFIG_NAME, KEY_NAME, GENESIS_NAME, CONTACTS_NAME):
-            if name != CONTACTS_NAME or (peer_path / name).exists():
+        optional_names = (CONTACTS_NAME, GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME)
+        for name in (CONFIG_NAME, KEY_NAME, GENESIS_NAME, *optional_names):
+            if name not in optional_names or (peer_path / name).exists():
                 shutil.copy(peer_path / name, staging_path / name)
         (staging_path / STATE_NAME).mkdir(PRIVATE_DIRECTORY_MODE)
         destination = staging_path / STATE_NAME / DATABASE_NAME

@@ -23,6 +23,7 @@ from tallynet.runtime.files import (
     sync_directory,
     sync_tree,
 )
+from tallynet.runtime.gateway.config import GatewayConfig, read_gateway_config
 from tallynet.runtime.keys import derive_peer_public_key
 from tallynet.runtime.listen_options import ListenOptions
 from tallynet.runtime.witness import WITNESS_NAME
@@ -70,6 +71,7 @@ class PeerDirectory:
     genesis: Genesis = field(repr=False)
     genesis_digest: bytes
     contacts: tuple[Member, ...] = field(repr=False)  # peers that have joined since the genesis
+    gateway: GatewayConfig | None = None
     listen_options: ListenOptions = field(default_factory=ListenOptions)  # of this process
 
     @property
@@ -144,7 +146,10 @@ def load_peer_directory(path: Path) -> PeerDirectory:
         )
     contacts = read_contacts(path)
     other_contacts = tuple(contact for contact in contacts if contact.index != member.index)
-    return PeerDirectory(path, config, private_key, genesis, genesis_digest, other_contacts)
+    gateway = read_gateway_config(path)
+    return PeerDirectory(
+        path, config, private_key, genesis, genesis_digest, other_contacts, gateway
+    )
 
 
 def lock_peer_directory(path: Path) -> contextlib.AbstractContextManager[None]:

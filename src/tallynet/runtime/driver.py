@@ -4,9 +4,9 @@ import asyncio
 import gc
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
-from typing import cast
+from typing import TYPE_CHECKING, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -22,6 +22,7 @@ from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.roles.gateway.answers import Answer
 from tallynet.runtime.archives import ArchiveCleaner
 from tallynet.runtime.contacts import ContactWriter
 from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableError
@@ -34,6 +35,10 @@ from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
 from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
+from tallynet.voter_protocol.keys import derive_signing_key
+
+if TYPE_CHECKING:
+    from prometheus_client import Histogram
 
 WRITE_RETRY_SECONDS = 1.0
 FILE_CHECK_INTERVAL_SECONDS = 10.0  # for an idle peer; each commit and status checks the files too
@@ -69,6 +74,7 @@ class Driver(PeerDriver):
             origin=storage.origin,
             compute_shared_secret=partial(compute_shared_secret, directory.private_key),
             has_acceptor_certificate=lambda index: index in authenticator.certified_acceptors,
+            gateway_key=derive_signing_key(directory.private_key) if directory.gateway else None,
         )
         super().__init__(peer)
         self.requests = cast(ClientRequests, GuardedRequests(peer.requests, self.stop))
@@ -95,6 +101,7 @@ class Driver(PeerDriver):
         )
         self.storage_error: str | None = None
         self.commit_count = 0
+        self.gateway_durations: Histogram | None = None
         self._loop = asyncio.get_running_loop()
         # Completes when the driver stops, with the exception that stopped it, if any.
         self.stopped: asyncio.Future[BaseException | None] = self._loop.create_future()
@@ -111,6 +118,7 @@ class Driver(PeerDriver):
         self._exclusion: Exclusion | None = None
         self._lacked_quorum = False
         self._logged_conflict = (NO_PEERS, False)
+        self._logged_signing_refusal = ""
         self._logged_state: tuple[bool, int] | None = None
 
     async def start(self) -> None:
@@ -176,6 +184,19 @@ class Driver(PeerDriver):
         missing_round = status.first_missing_round or status.last_final_round + 1
         status = replace(status, state="catching_up", first_missing_round=missing_round)
         return replace(status, progress=progress, cause=cause)
+
+    def submit_phone_request(
+        self,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+        send_answer: Callable[[Answer], None],
+    ) -> None:
+        """A peer that stops gives no answer, and its gateway then closes the connection."""
+        assert self.peer.gateway is not None
+        if not self.stopped.done():
+            handle_request = self.peer.gateway.handle_request
+            self._report_event(partial(handle_request, route, query, body, send_answer))
 
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
@@ -353,6 +374,11 @@ class Driver(PeerDriver):
             else:
                 log_info("quorum_reachable")
         self._log_conflict()
+        if self.peer.gateway is not None and self.peer.is_ready:
+            reason = self.peer.gateway.signer.explain_refusal()
+            if reason not in ("", self._logged_signing_refusal):
+                log_warning("gateway_not_signing", reason=reason)
+            self._logged_signing_refusal = reason
         if (state := (self.peer.is_ready, self.peer.last_final_round)) != self._logged_state:
             self._logged_state = state
             log_info("state_changed", is_ready=state[0], last_final_round=state[1])

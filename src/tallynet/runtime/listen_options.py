@@ -27,5 +27,6 @@ class SocketAddress(NamedTuple):
 
 class ListenOptions(NamedTuple):
     peer_address: SocketAddress | None = None  # bound in place of the registered host and port
+    gateway_address: SocketAddress | None = None  # likewise, for the port that phones use
     metrics_address: SocketAddress | None = None
     api_socket_path: Path | None = None  # the API also listens on this Unix socket

@@ -34,6 +34,8 @@ def serve_peer(path: Path, listen_options: ListenOptions) -> None:
     directory = dataclasses.replace(load_peer_directory(path), listen_options=listen_options)
     if listen_options.peer_address is not None and not directory.config.member.is_dialable:
         raise OperatorError(f"--listen is given, but the peer of {path} accepts no connections")
+    if listen_options.gateway_address is not None and directory.gateway is None:
+        raise OperatorError(f"--gateway-listen is given, but the peer of {path} is no gateway")
     configure_logging(directory.config.member.index)
     raise_descriptor_limit(FILE_DESCRIPTOR_COUNT)
     gc.freeze()  # modules and the genesis live until the end; collections need not traverse them
@@ -125,6 +127,11 @@ async def _serve_storage(
         resources.callback(driver.stop)
         resources.push_async_callback(driver.flush_writes)
         await driver.start()
+        if directory.gateway is not None:
+            # aiohttp takes memory that the other peers of a machine must not pay for.
+            from tallynet.runtime.gateway.service import serve_gateway
+
+            await resources.enter_async_context(serve_gateway(driver, directory.gateway))
         log_info("started", port=config.member.port, api_port=config.api_port)
         report_start()
         if error := await asyncio.shield(driver.stopped):

@@ -24,6 +24,10 @@ class ConfirmationChecker:
         hooks.on_start.append(self._check_process)
         hooks.on_progress.append(self._check_process)
 
+    def record_phone(self, voter: int, height: int) -> None:
+        """A phone has stored the decision of `height`, which a gateway has served."""
+        self._storing_peers[height].add(voter)
+
     def _record_batch(self, process: Process, batch: WriteBatch) -> None:
         for table, height, _ in batch.rows:
             if table is Table.DECISION:

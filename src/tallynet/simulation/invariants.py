@@ -12,6 +12,7 @@ from tallynet.protocol.interface import Table, WriteBatch
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellReply
 from tallynet.protocol.messages.dispersal import Admission, Receipts
+from tallynet.protocol.messages.gateway import PhoneAdmissions
 from tallynet.protocol.messages.relay import RelayReply
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import ClosedSetReply
@@ -52,6 +53,7 @@ class InvariantChecker:
             CellReply: self._check_cell_reply,
             CellReport: self._check_cell_report,
             ClosedSetReply: self._check_closed_set_reply,
+            PhoneAdmissions: self._check_phone_admissions,
             Receipts: self._check_receipts,
             RelayReply: self._check_relay_reply,
         }
@@ -92,6 +94,10 @@ class InvariantChecker:
             )
         if (height, cell.index) in self._checksums:
             self._check_closed_set(height, cell.index)
+
+    def _check_phone_admissions(self, _: Process, message: PhoneAdmissions) -> None:
+        for voter, vote_id in message.admissions.items():
+            self.check_admission(message.height, voter, vote_id)
 
     def _record_start(self, process: Process) -> None:
         earlier_height = self._earlier_heights.get(process.index, 0)

@@ -17,7 +17,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.simulation import machine
 from tallynet.simulation.frames import Frame
-from tallynet.simulation.scenario import Scenario
+from tallynet.simulation.scenario import Scenario, derive_simulated_key
 from tallynet.simulation.scheduler import Clock, Scheduler
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -143,6 +143,7 @@ class Process(PeerDriver):
         self.clock = Clock(self._scheduler, random.choice([0, random.uniform(0, 1e6)]), rate)
         arguments = node.member, node.storage, random.getrandbits(128), self.clock.read_time()
         self.origin, self._contacts = node.storage.origin, node.contacts
+        is_gateway = scenario.genesis.server_list and node.member.is_dialable
         super().__init__(
             Peer(
                 scenario.genesis,
@@ -152,6 +153,7 @@ class Process(PeerDriver):
                 origin=self.origin,
                 compute_shared_secret=lambda _: bytes(32),  # simulated peers have no keys
                 has_acceptor_certificate=environment.certified_acceptors.__contains__,
+                gateway_key=derive_simulated_key(self.index) if is_gateway else None,
             )
         )
         self._events: list[tuple[str, Any, Callable[[], object]]] = []

@@ -20,6 +20,7 @@ from tallynet.simulation.violation import ViolationError
 from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
 from tallynet.tally.vector import Vector
+from tallynet.voter_protocol.statements import Receipt
 
 
 @dataclass
@@ -85,6 +86,20 @@ class PromiseChecker:
             raise ViolationError("refusal", detail)
         elif result.state is VoteState.ALREADY_VOTED and key in self._submissions[round_number]:
             self._submissions[round_number][key].is_refused = True
+
+    def record_phone_vote(self, round_number: int, voter: int, vote: Vote) -> None:
+        """A phone has sent `vote` to a gateway, so the round may count it."""
+        key = (voter, get_vote_id(vote.digest))
+        self._submissions[round_number].setdefault(key, _Submission(start_count=0))
+        self._vectors[key] = vote.vector
+
+    def check_phone_receipt(self, receipt: Receipt) -> None:
+        round_number, voter, vote_id = receipt.round_number, receipt.voter, receipt.vote_id
+        if (submission := self._submissions[round_number].get((voter, vote_id))) is None:
+            raise ViolationError("acknowledgement", f"no phone has sent the vote of {receipt}")
+        submission.acknowledged_attempts.add(receipt.attempt)
+        if round_number in self.rounds:
+            self._check_acknowledged_vote(round_number, voter, vote_id)
 
     def check_record(self, process: Process, round_number: int, record: RoundRecord | None) -> None:
         is_final = record is not None and record.state == "final"

@@ -13,6 +13,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
 from tallynet.simulation.link import MOBILE_LINKS, UNLIMITED_LINK, LinkClass
 from tallynet.simulation.machine import MachineClass
+from tallynet.voter_protocol.keys import SigningKey, derive_signing_key
 
 OPERATOR_PRIVATE_KEY = bytes(32)  # of every simulated network
 
@@ -154,6 +155,11 @@ def build_member(
     is_intermittent: bool = False,
 ) -> Member:
     return Member(index, b"", "", 0, uplink_kbps, 0, cohort, accepts_inbound, b"", is_intermittent)
+
+
+def derive_simulated_key(index: int) -> SigningKey:
+    """Return the key with which a server or a phone signs in the voter protocol."""
+    return derive_signing_key(index.to_bytes(4))
 
 
 def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:

@@ -11,6 +11,7 @@ from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.recovery_order import RecoveryOrder
+from tallynet.protocol.records.server_lists import PublishedList, extend_lists
 from tallynet.protocol.records.signatures import Change, verify_change
 
 
@@ -23,10 +24,23 @@ class Keyring:
     accepted_removals: Mapping[int, Removal] = field(default_factory=dict)
     # Accepted peers that no decision lists as reachable, from the last that has recorded them on.
     unreachable_since_acceptance: PeerSet = NO_PEERS
+    server_lists: tuple[PublishedList, ...] = ()  # oldest first
+    # The first round that a recovery may have decided again, until a list tells the phones; or 0.
+    first_replaced_round: int = 0
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
-        return cls(genesis.compute_digest(), genesis.operator_public_key)
+        lists = extend_lists((), filter(None, [genesis.server_list]))
+        return cls(genesis.compute_digest(), genesis.operator_public_key, server_lists=lists)
+
+    @property
+    def network_id(self) -> bytes:
+        """Identifies the network in the voter protocol."""
+        return self.server_lists[0].content.network_id if self.server_lists else self.genesis_digest
+
+    @cached_property
+    def listed_servers(self) -> PeerSet:
+        return self.server_lists[-1].servers if self.server_lists else NO_PEERS
 
     @property
     def sequence(self) -> int:
@@ -57,11 +71,16 @@ class Keyring:
             keyring = replace(
                 keyring, operator_public_key=public_key, orders=(*keyring.orders, order)
             )
+            if order.action == "publish":
+                keyring = keyring._add_server_list(order.server_list)
         return keyring
 
     def apply_decision(self, decision: Decision) -> "Keyring":
         """The caller has verified the changes of `decision`."""
         keyring = self.apply_orders(decision.key_orders)
+        if decision.is_recovery and keyring.server_lists:
+            first_round = keyring.first_replaced_round or max(1, decision.round_number)
+            keyring = replace(keyring, first_replaced_round=first_round)
         if not (decision.accepted_removals or self.accepted_removals):
             return keyring
         recorded = PeerSet.from_indices(removal.index for removal in decision.accepted_removals)
@@ -102,6 +121,12 @@ class Keyring:
                     o for o in keyring.orders if o.action == "rotate" or o == signing_order
                 )
         return None
+
+    def _add_server_list(self, encoded: bytes) -> "Keyring":
+        lists, first_round = extend_lists(self.server_lists, [encoded]), self.first_replaced_round
+        if lists != self.server_lists and 0 < lists[-1].content.first_replaced_round <= first_round:
+            first_round = 0
+        return replace(self, server_lists=lists, first_replaced_round=first_round)
 
     def _find_signing_order(self, change: object) -> KeyOrder | None:
         if isinstance(change, Member):

@@ -21,6 +21,8 @@ from tallynet.tally.accuracy import FleetAccuracy
 def render_metrics(driver: Driver) -> bytes:
     registry = CollectorRegistry()
     registry.register(_PeerCollector(driver))
+    if driver.gateway_durations is not None:
+        registry.register(driver.gateway_durations)
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 
@@ -47,7 +49,7 @@ class _PeerCollector(Collector):
         driver = self._driver
         status, traffic = driver.get_status(), driver.transport.counters
         abort_count = driver.requests.abort_count
-        disk = _measure_disk(driver.directory.state_path)
+        disk, gateway = _measure_disk(driver.directory.state_path), driver.peer.gateway
         gauges = (
             ("ready", "1 if the peer is ready, 0 while it catches up.", status.state == "ready"),
             ("attempt", "Attempt of the open round.", status.attempt),
@@ -70,6 +72,11 @@ class _PeerCollector(Collector):
                 driver.requests.opened_time,
             ),
             ("connections", "Established peer connections.", driver.transport.count_connections()),
+            (
+                "gateway_signing",
+                "1 while this gateway signs certificates for phones.",
+                None if gateway is None else not gateway.signer.explain_refusal(),
+            ),
             ("storage_failing", "1 while writes fail.", driver.storage_error is not None),
             ("disk_size_bytes", "Size of the file system of the state.", disk[0] if disk else None),
             (

@@ -30,6 +30,7 @@ from tallynet.protocol.messages.dispersal import (
     SlotFree,
     UploadRequest,
 )
+from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUploadRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
     CloseRequest,
@@ -53,6 +54,7 @@ from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
+from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
 from tallynet.protocol.services.routing.blocked_proposers import (
@@ -78,6 +80,7 @@ class CellLeader:
         leases: VoterLeases,
         has_proposal: Callable[[], bool],
         get_quorum_time: Callable[[], float | None],
+        phones: PhoneAdmissionReporter,
         is_restarted: bool,
     ) -> None:
         self._clock = environment.clock
@@ -92,6 +95,7 @@ class CellLeader:
         self._unlisted_count = len(self._unlisted)
         self._store = store
         self._router = router
+        self._phones = phones
         self._has_proposal = has_proposal
         self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
@@ -215,6 +219,22 @@ class CellLeader:
         self._propose_entry()
         if self.is_leading and not self._find_unannounced_voters() - self._detector.suspected:
             self._send_report()
+
+    def handle_phone_request(self, gateway: int, request: PhoneAdmitRequest) -> None:
+        """A closed cell gives no answer: the gateway asks again at the next height."""
+        voter, delegate = request.voter, request.delegate
+        if voter not in self._cell.voters or delegate not in self._cell.rule.members:
+            raise RemoteProtocolError(f"voter {voter} or delegate {delegate} is of another cell")
+        if voter in self._epoch.registry.acceptors or voter in self._epoch.ledger.voters:
+            raise RemoteProtocolError(f"voter {voter} is no phone, or is already listed")
+        self._take_role()
+        self._phones.add_request(voter, gateway)
+        admissions, is_closed = self._get_committed()
+        if voter in admissions:
+            self._phones.report_admissions({voter: admissions[voter]})
+        elif not is_closed and voter not in self._tracker.durable:
+            self._tracker.add_announcement(voter, request.vote_id, announcer=delegate)
+            self._outbox.send_message(gateway, PhoneUploadRequest(request.height, voter, delegate))
 
     def handle_receipts(self, sender: int, receipts: Receipts) -> None:
         self._tracker.handle_receipts(sender, receipts)
@@ -450,7 +470,7 @@ class CellLeader:
         if self._log.committed.is_closed:
             self._store.add_closed_set(self._cell.index, self._log.committed.admissions)
         self._send_report()
-        for voter, vote_id in added.items():
+        for voter, vote_id in self._phones.report_admissions(added).items():
             self._send_admission(voter, vote_id)
             if self._last_progress is not None:
                 self._outbox.send_message(voter, self._last_progress)

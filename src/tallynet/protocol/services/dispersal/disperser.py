@@ -25,6 +25,7 @@ from tallynet.protocol.messages.dispersal import (
     Upload,
     UploadRequest,
 )
+from tallynet.protocol.messages.gateway import PhoneUpload
 from tallynet.protocol.placement.delegation import (
     get_delegates,
     is_replicated,
@@ -182,6 +183,17 @@ class Disperser:
             self._handle_full_upload(sender, upload)
         else:
             self._handle_delta_upload(sender, upload)
+
+    def handle_phone_upload(self, gateway: int, upload: PhoneUpload) -> None:
+        voter, vote_id, cell = upload.voter, upload.vote_id, self._cell
+        if voter not in cell.voters or len(upload.slices) != cell.slice_count:
+            raise RemoteProtocolError(f"the vote of phone {voter} does not fit cell {cell.index}")
+        if (previous := self._dispersals.get(voter)) is not None and previous.vote_id == vote_id:
+            return  # the leader asks for any fragment that is missing
+        if gateway != self._index and decode_vote(self._codec, upload.slices, vote_id) is None:
+            self._outbox.count_mark(Mark.UPLOAD_REFUSED)
+            return
+        self.disperse_vote(voter, vote_id, upload.slices)
 
     def _handle_full_upload(self, sender: int, upload: Upload) -> None:
         if len(upload.slices) != self._cell.slice_count:

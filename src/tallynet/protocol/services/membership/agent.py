@@ -16,6 +16,9 @@ from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.membership.requested_batches import attach_batches
 
+# Each request to the leader lists all of them.
+MAX_PENDING_PHONE_COUNT = 1_000
+
 
 @dataclass
 class _JoiningProcess:
@@ -31,6 +34,7 @@ class MembershipAgent:
 
     A joining peer uses any registered one as its *contact*. A device that is registered after it
     has exited raises the quorum, so the contact watches it, and withdraws its join if it fails.
+    A phone that has enrolled through this gateway is expected to sleep, and is not watched.
     """
 
     def __init__(
@@ -49,6 +53,7 @@ class MembershipAgent:
         self._history = history
         self._first_answer_time = math.inf  # of any contact, while this peer joins
         self._joining: dict[int, _JoiningProcess] = {}
+        self._phones: dict[int, tuple[Member, float]] = {}  # each with the time of its request
         self._removals = RemovalBatches(environment.clock, history)
         self._round_number = history.epoch.round_number
         self._round_time = -math.inf  # when this peer entered that round, unless it started in it
@@ -71,6 +76,13 @@ class MembershipAgent:
     def cancel_removals(self) -> CancelledRemovals:
         self._restart_requests()
         return self._removals.cancel_batches()
+
+    def submit_phone(self, member: Member) -> bool:
+        """The caller has verified `member`. Return False if too many phones are pending."""
+        if len(self._phones) < MAX_PENDING_PHONE_COUNT:
+            self._phones.setdefault(member.index, (member, self._clock.now))
+        self._clock.schedule_tick()
+        return member.index in self._phones
 
     def describe_removals(self) -> PendingRemovals | None:
         return self._removals.describe_removals()
@@ -114,7 +126,9 @@ class MembershipAgent:
             self._round_number, self._round_time = epoch.round_number, self._clock.now
         self._discard_unauthorized_changes()
         self._removals.discard_removals()
-        nonces = self._watch_joining_processes()
+        is_unused = epoch.registry.is_unused_index
+        self._phones = {index: item for index, item in self._phones.items() if is_unused(index)}
+        nonces = self._watch_joining_processes() | dict.fromkeys(self._phones, 0)
         if nonces != self._requested_nonces:
             self._requested_nonces, self._retries = nonces, self._detector.create_retries()
         is_withdrawing = (
@@ -128,7 +142,7 @@ class MembershipAgent:
         cell = epoch.layout.get_cell(self._identity.index)
         leader = self._detector.select_peer(cell.iterate_leaders(epoch.height) if cell else ())
         if leader is not None and self._retries.should_transmit(epoch.height, leader):
-            joins = [self._joining[index].member for index in nonces]
+            joins = [self._get_join(index)[0] for index in nonces]
             if joins or self._removals:
                 self._requested_height = epoch.height
                 self._withdrawal_expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -167,9 +181,15 @@ class MembershipAgent:
             request = attach_batches(request, self._removals.prepare_request())
             self._outbox.send_message(backup, request)
 
+    def _get_join(self, index: int) -> tuple[Member, float]:
+        """Return the certificate, and the time since which it has waited."""
+        if index in self._phones:
+            return self._phones[index]
+        return self._joining[index].member, self._joining[index].start_time
+
     def _compute_age_seconds(self, joining: Iterable[int]) -> int:
         """A change can take several decisions, and waits for a slow round only once."""
-        start_times = [self._joining[index].start_time for index in joining]
+        start_times = [self._get_join(index)[1] for index in joining]
         start_times.append(self._removals.start_time)
         if self._key_orders:
             start_times.append(self._key_order_time)
@@ -180,6 +200,7 @@ class MembershipAgent:
         if (keyring := self._history.keyring) is self._keyring:
             return
         self._joining = {i: p for i, p in self._joining.items() if keyring.is_authorized(p.member)}
+        self._phones = {i: p for i, p in self._phones.items() if keyring.is_authorized(p[0])}
         self._key_orders, self._keyring = keyring.select_orders(self._key_orders), keyring
 
     def _request_join(self) -> None:

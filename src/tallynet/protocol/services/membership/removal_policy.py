@@ -229,8 +229,23 @@ class RemovalPolicy:
             return "over half of the remaining peers have lost their disks"
         if not remaining & self._servers:
             return "no reachable peer that accepts connections would remain"
+        if refusal := self._find_list_refusal(peers):
+            return refusal
         silent = peers - confirmed - fleet.reachable
         return self._find_minority_refusal(peers, silent, len(remaining))
+
+    def _find_list_refusal(self, peers: PeerSet) -> str:
+        """Without a quorum of the newest server list, no phone gets a receipt or a result."""
+        keyring = self._history.keyring
+        listed = keyring.listed_servers & self._servers
+        count = len(listed - peers)
+        if not listed & peers or count >= (quorum := keyring.server_lists[-1].content.quorum):
+            return ""
+        return (
+            f"{format_count(count, 'server')} of the phones' server list would remain, and its "
+            f"quorum is {quorum}. First publish a list without {format_peers(listed & peers)}, "
+            "with `tallynet gateway publish`"
+        )
 
     def _find_single_server_refusal(self, removals: Sequence[Removal], pending: PeerSet) -> str:
         peers = collect_indices(removals)

@@ -1,0 +1,139 @@
+"""`tallynet gateway`."""
+
+from pathlib import Path
+
+import click
+
+from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
+from tallynet.cli.signing import check_output_path, wait_for_status
+from tallynet.client import Client
+from tallynet.cluster.gateway_authority import GatewayAuthority, read_tls_root
+from tallynet.cluster.gateways import SERVER_LIST_NAME, GatewayRequest, enable_gateway
+from tallynet.cluster.server_lists import read_network_keyring, sign_server_list
+from tallynet.cluster.signer import open_signer
+from tallynet.cluster.tickets import issue_tickets
+from tallynet.errors import OperatorError
+from tallynet.formatting import format_peers
+from tallynet.protocol.records.keyring import Keyring
+from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.documents import read_document, write_document
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
+from tallynet.voter_protocol.fields import INDEX
+from tallynet.voter_protocol.statements import Ticket
+
+REQUEST_NAME = "gateway-request.json"
+
+directory_argument = click.argument("directory", type=EXISTING_DIRECTORY)
+peer_argument = click.argument("peer_directory", type=EXISTING_DIRECTORY)
+
+
+@click.group()
+def gateway() -> None:
+    """Serve phones over HTTPS, and enroll them."""
+
+
+@gateway.command("enable")
+@peer_argument
+@click.option("--port", type=PORT, required=True, help="Port on which the gateway listens.")
+@click.option("--url", default="", help="URL for phones, if it is not https://HOST:PORT.")
+def enable_peer(peer_directory: Path, port: int, url: str) -> None:
+    """Make the server of PEER_DIRECTORY a gateway, from its next start."""
+    request = enable_gateway(peer_directory, GatewayConfig(port=port), url)
+    write_document(path := peer_directory / REQUEST_NAME, request)
+    click.echo(
+        f"Wrote {path}, for `tallynet gateway certify` and `gateway publish --add`.\n"
+        f"The peer needs {peer_directory / TLS_CERTIFICATE_NAME} before it starts again."
+    )
+
+
+@gateway.command("certify")
+@directory_argument
+@click.argument("request_path", metavar="REQUEST", type=EXISTING_FILE)
+@click.option("--output", type=OUTPUT_FILE, required=True, help="File for the certificate.")
+def certify_gateway(directory: Path, request_path: Path, output: Path) -> None:
+    """Issue the TLS certificate of a gateway's REQUEST."""
+    check_output_path(directory, output)
+    request = read_document(request_path, GatewayRequest)
+    with open_signer(directory):
+        certificate = request.issue_certificate(GatewayAuthority(directory))
+    replace_file(output, certificate, PUBLIC_FILE_MODE)
+    click.echo(f"Wrote {output}. Peer {request.server.index} reads it as {TLS_CERTIFICATE_NAME}.")
+
+
+@gateway.command("publish")
+@directory_argument
+@peer_argument
+@click.option(
+    "--add",
+    "request_paths",
+    type=EXISTING_FILE,
+    multiple=True,
+    help="Request of a gateway to add or to update.",
+)
+@click.option("--remove", "removed", type=int, multiple=True, help="Index of a server to remove.")
+@click.option("--tls-root", type=EXISTING_FILE, help="PEM certificate of your own TLS authority.")
+@click.option(
+    "--platform-tls", is_flag=True, help="Have phones trust their platform's authorities."
+)
+@click.option(
+    "--first-replaced-round",
+    type=click.IntRange(1, INDEX.maximum),
+    help="Have phones discard their results from this round on. A recovery sets it by itself.",
+)
+@click.option("--timeout", type=SECONDS, default=120.0, help="Longest wait for the decision.")
+def publish_list(
+    directory: Path,
+    peer_directory: Path,
+    request_paths: tuple[Path, ...],
+    removed: tuple[int, ...],
+    tls_root: Path | None,
+    platform_tls: bool,
+    first_replaced_round: int | None,
+    timeout: float,
+) -> None:
+    """Sign the next server list, and submit it through the running peer of PEER_DIRECTORY."""
+    if tls_root is not None and platform_tls:
+        raise click.UsageError("Give at most one of --tls-root and --platform-tls.")
+    root = b"" if platform_tls else None if tls_root is None else read_tls_root(tls_root)
+    added = [read_document(path, GatewayRequest) for path in request_paths]
+    client = Client.from_peer_directory(peer_directory)
+    orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)
+    client.submit_key_orders(orders)
+    sequence = orders[-1].sequence
+    status = wait_for_status(client, lambda status: status.key_sequence >= sequence, timeout)
+    if status.key_sequence < sequence:
+        message = f"no decision has applied the list after {timeout:g} s; the peer keeps trying"
+        raise OperatorError(append_fault(message, status))
+    keyring = read_network_keyring(Keyring.from_genesis(read_genesis(directory)), client)
+    newest = keyring.server_lists[-1] if keyring.server_lists else None
+    if newest is None or newest.signed.encode_record() != orders[-1].server_list:
+        raise OperatorError("an order of another ledger has overtaken the list; publish it again")
+    replace_file(directory / SERVER_LIST_NAME, orders[-1].server_list, PUBLIC_FILE_MODE)
+    click.echo(
+        f"Server list {newest.content.sequence} has {format_peers(newest.servers)}, with a quorum "
+        f"of {newest.content.quorum}. Ship {directory / SERVER_LIST_NAME} with the application."
+    )
+
+
+@gateway.command("ticket")
+@directory_argument
+@click.argument("public_key")
+@click.option("--cohort", default="", help="Group of similar devices, such as a language.")
+@click.option("--output", type=OUTPUT_FILE, required=True, help="File for the ticket.")
+def issue_ticket(directory: Path, public_key: str, cohort: str, output: Path) -> None:
+    """Issue the ticket of a phone, whose PUBLIC_KEY is an uncompressed P-256 point in hexadecimal.
+
+    DIRECTORY is the operator's, or that of an enrollment key.
+    """
+    check_output_path(directory, output)
+    try:
+        key = bytes.fromhex(public_key)
+    except ValueError as error:
+        raise click.BadParameter(
+            f"expected hexadecimal: {error}", param_hint="PUBLIC_KEY"
+        ) from error
+    (ticket,) = issue_tickets(directory, [key], cohort)
+    replace_file(output, ticket)
+    click.echo(f"Wrote the ticket of voter {Ticket.decode_record(ticket).voter} to {output}.")

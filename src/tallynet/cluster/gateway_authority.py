@@ -1,0 +1,96 @@
+"""The operator's secret for phones. It signs server lists and the gateways' TLS certificates."""
+
+import datetime
+import secrets
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from tallynet.runtime.documents import parse_file
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
+from tallynet.runtime.hosts import parse_address
+from tallynet.voter_protocol.keys import derive_signing_key
+
+AUTHORITY_KEY_NAME = "gateway-authority.key"
+AUTHORITY_CERTIFICATE_NAME = "gateway-authority.crt"
+SECRET_BYTES = 32
+# TLS only keeps votes private here, and an expired certificate would cut off every phone.
+_LIFETIME = datetime.timedelta(days=20 * 365)
+_CLOCK_TOLERANCE = datetime.timedelta(days=7)
+
+
+class GatewayAuthority:
+    def __init__(self, directory: Path) -> None:
+        """Create its files in `directory` if they are absent."""
+        key_path, root_path = directory / AUTHORITY_KEY_NAME, directory / AUTHORITY_CERTIFICATE_NAME
+        if not (key_path.exists() or root_path.exists()):
+            replace_file(key_path, secrets.token_bytes(SECRET_BYTES))
+        secret = parse_file(key_path, _check_secret)
+        self.list_key = derive_signing_key(secret, "server lists")
+        self._tls_key = derive_signing_key(secret, "TLS authority").private_key
+        self._name = _build_name(f"tallynet {self.list_key.public_key[1:9].hex()}")
+        if not root_path.exists():
+            replace_file(root_path, self._create_root(), PUBLIC_FILE_MODE)
+        self.tls_root = read_tls_root(root_path)
+
+    def issue_certificate(self, host: str, public_key: ec.EllipticCurvePublicKey) -> bytes:
+        """Return it in PEM."""
+        address = parse_address(host)
+        name = x509.DNSName(host) if address is None else x509.IPAddress(address)
+        issuer_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._tls_key.public_key())
+        return self._sign_certificate(
+            self._start_certificate(_build_name("tallynet gateway"), public_key, is_authority=False)
+            .add_extension(x509.SubjectAlternativeName([name]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+            .add_extension(issuer_id, critical=False)
+        )
+
+    def _create_root(self) -> bytes:
+        builder = self._start_certificate(self._name, self._tls_key.public_key(), is_authority=True)
+        return self._sign_certificate(builder)
+
+    def _start_certificate(
+        self, subject: x509.Name, public_key: ec.EllipticCurvePublicKey, is_authority: bool
+    ) -> x509.CertificateBuilder:
+        now = datetime.datetime.now(datetime.UTC)
+        usage = x509.KeyUsage(
+            digital_signature=not is_authority,
+            content_commitment=False,
+            key_encipherment=False,
+            data_encipherment=False,
+            key_agreement=False,
+            key_cert_sign=is_authority,
+            crl_sign=False,
+            encipher_only=False,
+            decipher_only=False,
+        )
+        return (
+            x509.CertificateBuilder(self._name, subject, public_key, x509.random_serial_number())
+            .not_valid_before(now - _CLOCK_TOLERANCE)
+            .not_valid_after(now + _LIFETIME)
+            .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+            .add_extension(usage, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
+        )
+
+    def _sign_certificate(self, builder: x509.CertificateBuilder) -> bytes:
+        return builder.sign(self._tls_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+
+def read_tls_root(path: Path) -> bytes:
+    """Return the PEM certificate of `path` in DER."""
+    certificate = parse_file(path, x509.load_pem_x509_certificate)
+    return certificate.public_bytes(serialization.Encoding.DER)
+
+
+def _check_secret(secret: bytes) -> bytes:
+    if len(secret) != SECRET_BYTES:
+        raise ValueError(f"it has {len(secret)} bytes; expected {SECRET_BYTES}")
+    return secret
+
+
+def _build_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])

@@ -1,0 +1,101 @@
+"""The operator's changes to the server list of a running network."""
+
+import hashlib
+from collections.abc import Collection, Sequence
+from functools import reduce
+from pathlib import Path
+
+from tallynet.client import Client
+from tallynet.cluster.decisions import iterate_decisions
+from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
+from tallynet.cluster.gateways import GatewayRequest
+from tallynet.cluster.key_orders import append_order
+from tallynet.cluster.signer import Signer, open_signer
+from tallynet.consensus.quorum import count_decision_quorum
+from tallynet.errors import OperatorError
+from tallynet.formatting import format_peers
+from tallynet.protocol.records.key_order import KeyOrder
+from tallynet.protocol.records.keyring import Keyring
+from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerList
+
+
+def read_network_keyring(first_keyring: Keyring, client: Client) -> Keyring:
+    """Return the keyring after the newest decision, without the orders that none has applied."""
+    return reduce(Keyring.apply_decision, iterate_decisions(client, 0), first_keyring)
+
+
+def sign_server_list(
+    directory: Path,
+    client: Client,
+    added: Sequence[GatewayRequest] = (),
+    removed: Collection[int] = (),
+    tls_root: bytes | None = None,
+    first_replaced_round: int = 0,
+) -> list[KeyOrder]:
+    """Return the key orders to submit; the last has the new list. Removed peers leave the list.
+
+    `tls_root` is empty for the platform's authorities, and None to keep the present one.
+    """
+    with open_signer(directory, client) as signer:
+        lists = signer.keyring.server_lists
+        previous = lists[-1].content if lists else None
+        if previous is not None and not (directory / AUTHORITY_KEY_NAME).exists():
+            raise OperatorError(
+                f"{directory} has no {AUTHORITY_KEY_NAME}; restore it from a backup"
+            )
+        authority = GatewayAuthority(directory)
+        if previous is not None and previous.operator_key != authority.list_key.public_key:
+            raise OperatorError(f"{directory / AUTHORITY_KEY_NAME} is the key of another network")
+        servers = _select_servers(signer, previous.servers if previous else (), added, removed)
+        network = read_network_keyring(Keyring.from_genesis(signer.genesis), client)
+        rounds = (first_replaced_round, network.first_replaced_round)
+        if tls_root is None:
+            tls_root = previous.tls_root if previous else authority.tls_root
+        try:
+            content = ServerList(
+                signer.keyring.network_id,
+                len(lists) + 1,
+                authority.list_key.public_key,
+                min(filter(None, rounds), default=0),
+                count_decision_quorum(len(servers), signer.genesis.settings.quorum_percent),
+                servers,
+                tls_root,
+            )
+        except FormatError as error:
+            raise OperatorError(f"the server list would be invalid: {error}") from error
+        encoded = Signed.sign_statement(
+            content, OPERATOR_SIGNER, authority.list_key
+        ).encode_record()
+        digest = hashlib.sha256(encoded).digest()
+        return append_order(signer, KeyOrder(0, "publish", digest, server_list=encoded))
+
+
+def _select_servers(
+    signer: Signer,
+    previous: Sequence[Server],
+    added: Sequence[GatewayRequest],
+    removed: Collection[int],
+) -> tuple[Server, ...]:
+    servers = {server.index: server for server in previous}
+    if unknown := set(removed) - servers.keys():
+        raise OperatorError(f"the server list does not have {format_peers(unknown)}")
+    gone = signer.ledger.applied_removal_indices
+    members = (*signer.genesis.members, *signer.ledger.joins) if added else ()
+    keys = {m.index: m.public_key for m in members if m.is_dialable and m.index not in gone}
+    for request in added:
+        if keys.get(index := request.server.index) != request.peer_public_key:
+            raise OperatorError(f"the request of peer {index} is not from a server of this network")
+        servers[index] = request.server
+    selected = tuple(servers[index] for index in sorted(servers.keys() - {*removed, *gone}))
+    if not 1 <= len(selected) <= MAX_SERVER_COUNT:
+        raise OperatorError(
+            f"the list would have {len(selected)} servers; expected 1 to {MAX_SERVER_COUNT}"
+        )
+    if previous and not {server.url for server in previous} & {server.url for server in selected}:
+        raise OperatorError(
+            "the list would have no URL that phones know. Keep a server in it until they have "
+            "visited, or give a new server the URL of an old one"
+        )
+    return selected

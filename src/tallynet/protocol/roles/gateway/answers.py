@@ -1,0 +1,44 @@
+"""What a gateway answers to a phone."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from tallynet.voter_protocol.certificates import Signed
+
+STATUS_CODES = {
+    "invalid_request": 400,
+    "wrong_network": 403,
+    "invalid_signature": 403,
+    "invalid_ticket": 403,
+    "not_registered": 403,
+    "revoked": 403,
+    "unknown_route": 404,
+    "timeout": 408,
+    "round_not_open": 409,
+    "round_closed": 409,
+    "wrong_task": 409,
+    "unknown_base": 409,
+    "other_result": 409,
+    "too_large": 413,
+    "rate_limited": 429,
+    "overloaded": 503,
+    "unavailable": 503,
+}
+RETRY_AFTER_SECONDS = 2
+
+
+class Answer(NamedTuple):
+    status_code: int
+    body: bytes  # sections below status 400, otherwise text
+    retry_after_seconds: int | None = None
+
+
+class RefusalError(Exception):
+    def __init__(self, code: str, message: str, retry_after_seconds: int = RETRY_AFTER_SECONDS):
+        super().__init__(f"{code}: {message}")
+        status_code = STATUS_CODES[code]
+        delay = retry_after_seconds if status_code in (429, 503) else None
+        self.answer = Answer(status_code, str(self).encode(errors="replace"), delay)
+
+
+CertificateCallback = Callable[[Signed | RefusalError], None]

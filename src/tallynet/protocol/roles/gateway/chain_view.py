@@ -1,0 +1,148 @@
+"""What this peer's chain implies for phones: its statements, and which requests are authentic."""
+
+from functools import lru_cache
+from typing import TypeVar
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.replication.finality import Finality
+from tallynet.protocol.roles.gateway.answers import RefusalError
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.voter_protocol.bodies import Status
+from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.statements import (
+    NO_DIGEST,
+    NO_VOTE_ID,
+    Confirmation,
+    DecidedResult,
+    FinalResult,
+    Participation,
+    Receipt,
+    Result,
+    ServerList,
+    Statement,
+    Task,
+    Vote,
+)
+
+CACHED_ROUND_COUNT = 16
+
+_Request = TypeVar("_Request", Vote, Confirmation)
+
+
+class ChainView:
+    """Its methods need a server list. A `round_number` must be decided, unless noted."""
+
+    def __init__(
+        self, settings: Settings, history: History, finality: Finality, states: HeightStates
+    ) -> None:
+        self.task = Task(settings.probe_count, settings.class_count, settings.task_digest)
+        self._history = history
+        self._finality = finality
+        self._states = states
+        # A decision grows with the fleet, so no request may decode or hash one.
+        self.get_decision_hash = lru_cache(CACHED_ROUND_COUNT)(self._compute_decision_hash)
+        self._get_result = lru_cache(CACHED_ROUND_COUNT)(self._build_result)
+
+    @property
+    def server_list(self) -> ServerList:
+        return self._history.keyring.server_lists[-1].content
+
+    def get_status(self) -> Status:
+        epoch, last_final_round = self._history.epoch, self._finality.last_final_round
+        return Status(last_final_round, self._history.last_final_round, epoch.attempt, self.task)
+
+    def check_network(self, statement: Statement) -> None:
+        if statement.network_id != (expected := self.server_list.network_id):
+            message = f"network_id is {statement.network_id.hex()}; expected {expected.hex()}"
+            raise RefusalError("wrong_network", message)
+
+    def check_not_revoked(self, voter: int) -> None:
+        if voter in self._history.epoch.registry.removed:
+            raise RefusalError("revoked", f"the operator has removed voter {voter}")
+
+    def verify_request(self, signed: Signed, statement_type: type[_Request]) -> _Request:
+        """Raise `RefusalError` or `FormatError` unless a registered phone has signed it."""
+        statement = statement_type.decode_record(signed.statement)
+        self.check_network(statement)
+        self.check_not_revoked(voter := statement.voter)
+        member = self._history.epoch.registry.members.get(voter)
+        if member is None or not (member.signing_key and member.is_intermittent):
+            raise RefusalError("not_registered", f"voter {voter} is no registered phone")
+        if not signed.is_signed_by(voter, member.signing_key):
+            raise RefusalError("invalid_signature", f"the key of voter {voter} has not signed")
+        return statement
+
+    def is_listed(self, round_number: int, voter: int) -> bool:
+        """Return whether a decision lists a vote of `voter`. The round may be the open one."""
+        return voter in self._history.get_ledger(round_number).voters
+
+    def find_result(self, round_number: int, is_final: bool) -> Result | None:
+        """Return None if the round, which may be any, is not decided or not final here."""
+        source = self._finality if is_final else self._history
+        if round_number > source.last_final_round:
+            return None
+        return self._get_result(round_number, is_final, self.server_list.sequence)
+
+    def build_receipt(self, round_number: int, attempt: int, voter: int, vote_id: bytes) -> Receipt:
+        network_id, sequence = self.server_list.network_id, self.server_list.sequence
+        return Receipt(network_id, sequence, round_number, attempt, voter, vote_id)
+
+    def fetch_receipt(self, round_number: int, voter: int) -> Receipt | None:
+        """Return that of a listed voter, once its vote id is here. The round may be any."""
+        if round_number > self._history.epoch.round_number:
+            return None
+        if (vote_id := self._fetch_vote_id(round_number, voter)) in (None, NO_VOTE_ID):
+            return None
+        assert vote_id is not None
+        attempt = self._history.get_ledger(round_number).attempt
+        return self.build_receipt(round_number, attempt, voter, vote_id)
+
+    def fetch_participation(self, round_number: int, voter: int) -> Participation | None:
+        """Return None while the vote id is being fetched."""
+        if (vote_id := self._fetch_vote_id(round_number, voter)) is None:
+            return None
+        return Participation(
+            self.server_list.network_id,
+            self.server_list.sequence,
+            round_number,
+            voter,
+            self.get_decision_hash(round_number),
+            self.is_listed(round_number, voter),
+            vote_id,
+        )
+
+    def _fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
+        """Return `NO_VOTE_ID` if the voter is not listed, or its id is expired, lost or short."""
+        history = self._history
+        if round_number < history.first_retained_round:
+            return NO_VOTE_ID
+        if (batch := history.find_batch(round_number, voter)) is None:
+            return NO_VOTE_ID
+        vote_ids = batch.vote_ids or None
+        if vote_ids is None:
+            store = self._states.get_store(batch.height)
+            if (vote_ids := store.fetch_closed_set(cell := store.get_voter_cell(voter))) is None:
+                return NO_VOTE_ID if store.has_search_ended(cell) else None
+        return vote_ids[voter] if len(vote_ids[voter]) == len(NO_VOTE_ID) else NO_VOTE_ID
+
+    def _compute_decision_hash(self, round_number: int) -> bytes:
+        if round_number == 0:
+            return NO_DIGEST
+        return self._history.get_final(round_number)[0].compute_hash()
+
+    def _build_result(self, round_number: int, is_final: bool, list_sequence: int) -> Result:
+        decision, final = self._history.get_final(round_number)
+        return (FinalResult if is_final else DecidedResult)(
+            self.server_list.network_id,
+            list_sequence,
+            round_number,
+            decision.attempt,
+            self.get_decision_hash(round_number),
+            self.get_decision_hash(round_number - 1),
+            final.labels_digest,
+            final.count_exponents_digest or NO_DIGEST,
+            len(final.participants),
+            len(self._history.load_epoch(decision.height).registry.members),
+            self.task,
+        )

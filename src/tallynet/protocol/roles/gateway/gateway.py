@@ -1,0 +1,101 @@
+"""Connects the parts of a gateway. It lives as long as the process, across heights."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.environment.clock import PeerClock
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.gateway import (
+    PhoneAdmissions,
+    PhoneUploadRequest,
+    SignatureReply,
+    SignatureRequest,
+)
+from tallynet.protocol.replication.finality import Finality
+from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.answers import Answer
+from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.collector import CertificateCollector
+from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
+from tallynet.protocol.roles.gateway.results import Results
+from tallynet.protocol.roles.gateway.routes import Routes
+from tallynet.protocol.roles.gateway.signer import Signer
+from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.voter_protocol.keys import SigningKey
+
+# Of a peer that is no gateway. A server list can name it all the same.
+IGNORING_HANDLERS: dict[type, Callable[[int, Any], None]] = dict.fromkeys(
+    (PhoneUploadRequest, PhoneAdmissions, SignatureRequest, SignatureReply), lambda *_: None
+)
+
+
+class Gateway:
+    def __init__(
+        self,
+        environment: Environment,
+        clock: PeerClock,
+        detector: FailureDetector,
+        disk: Disk,
+        history: History,
+        freshness: Freshness,
+        finality: Finality,
+        labels: LabelStore,
+        height_states: HeightStates,
+        membership: MembershipAgent,
+        key: SigningKey,
+        is_ready: Callable[[], bool],
+        lacks_quorum: Callable[[], bool],
+    ) -> None:
+        def explain_outage() -> str:
+            if not is_ready():
+                return "this server is catching up"
+            return "this server reaches no quorum" if lacks_quorum() else ""
+
+        view = ChainView(environment.identity.settings, history, finality, height_states)
+        evidence = Evidence(disk, history, view)
+        self._collector = collector = CertificateCollector(environment, detector, history, view)
+        results = Results(environment, disk, labels, view, collector)
+        votes = PhoneVotes(environment, detector, history, labels, view, collector)
+        self.signer = Signer(
+            environment, disk, history, freshness, finality, view, evidence, key, is_ready
+        )
+        self._clock = clock
+        self._routes = Routes(
+            environment,
+            disk,
+            history,
+            membership,
+            view,
+            evidence,
+            collector,
+            results,
+            votes,
+            explain_outage,
+        )
+        self.handlers: dict[type, Callable[[int, Any], None]] = {
+            PhoneUploadRequest: votes.handle_upload_request,
+            PhoneAdmissions: self.signer.handle_admissions,
+            SignatureRequest: self.signer.handle_request,
+            SignatureReply: collector.handle_reply,
+        }
+
+    def handle_request(
+        self,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+        send_answer: Callable[[Answer], None],
+        now: float,
+    ) -> None:
+        """See `Routes.handle_request`. The driver then collects the effects, as after any event."""
+        self._clock.advance_time(now)
+        self._routes.handle_request(route, query, body, send_answer)
+
+    def check_timeouts(self) -> None:
+        self._collector.check_timeouts()

@@ -1,0 +1,30 @@
+"""The query parameters of the voter protocol's routes."""
+
+from collections.abc import Mapping
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from tallynet.voter_protocol.fields import INDEX, FormatError
+
+_Index = Annotated[int, Meta(ge=0, le=INDEX.maximum)]
+_Positive = Annotated[int, Meta(ge=1, le=INDEX.maximum)]
+_Flag = Annotated[int, Meta(ge=0, le=1)]
+
+
+class Parameters(Struct, frozen=True):
+    list_sequence: _Positive = field(name="list")
+    after: _Index = 0
+    base: _Flag = 0
+    decided: _Flag = 0
+    backlog: _Positive = INDEX.maximum
+    payload: str = ""
+    offset: _Index = 0
+
+
+def parse_parameters(query: Mapping[str, str]) -> Parameters:
+    try:
+        return msgspec.convert(dict(query), Parameters, strict=False)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        raise FormatError(f"the query is invalid: {error}") from error

@@ -1,0 +1,31 @@
+"""Token buckets, one for each recent client."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Hashable
+
+from tallynet.protocol.roles.gateway.answers import RefusalError
+
+MAX_BUCKET_COUNT = 100_000  # beyond it, the least recently used bucket is full again
+
+
+class RateLimiter:
+    def __init__(self, subject: str, rate: float, burst: int, code: str = "rate_limited") -> None:
+        """`rate` is per second. `subject` names what is counted, for the error message."""
+        self._message = f"the limit is {rate:g} {subject} a second, with bursts of {burst}"
+        self._code = code
+        self._interval = 1 / rate
+        self._window = (burst - 1) / rate
+        self._full_times: OrderedDict[Hashable, float] = OrderedDict()  # when each is full again
+
+    def take_token(self, client: Hashable, now: float) -> None:
+        """Raise `RefusalError` if `client` has none."""
+        full_time = max(now, self._full_times.get(client, now))
+        if (delay := full_time - self._window - now) > 0:
+            raise RefusalError(self._code, self._message, math.ceil(delay))
+        self._full_times[client] = full_time + self._interval
+        self._full_times.move_to_end(client)
+        while self._full_times and (
+            len(self._full_times) > MAX_BUCKET_COUNT or next(iter(self._full_times.values())) < now
+        ):
+            self._full_times.popitem(last=False)

@@ -1,0 +1,251 @@
+"""The four routes of the voter protocol: a request's bytes in, an answer's bytes out."""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.genesis import Member
+from tallynet.protocol.messages.gateway import SignatureRequest
+from tallynet.protocol.roles.gateway.answers import Answer, CertificateCallback, RefusalError
+from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.collector import CertificateCollector, Subject
+from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.protocol.roles.gateway.parameters import Parameters, parse_parameters
+from tallynet.protocol.roles.gateway.phone_votes import PhoneVotes
+from tallynet.protocol.roles.gateway.rate_limiter import RateLimiter
+from tallynet.protocol.roles.gateway.results import Results
+from tallynet.protocol.roles.gateway.uploads import PartialUploads
+from tallynet.protocol.services.membership.agent import MembershipAgent
+from tallynet.tally.vector import Vector, compute_vector_digest
+from tallynet.voter_protocol.bodies import (
+    MAX_LIST_COUNT,
+    Body,
+    Transfer,
+    decode_body,
+    encode_body,
+    require_section,
+)
+from tallynet.voter_protocol.certificates import Signed, VerificationError
+from tallynet.voter_protocol.codec import compute_max_payload_size
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.statements import Confirmation, Participation, Ticket, Vote
+
+# A visit has a few signed requests, or one for each part of its vote.
+PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST = 1, 32
+
+
+class _Request(NamedTuple):
+    parameters: Parameters
+    body: Body
+    send_answer: Callable[[Answer], None]
+
+
+class Routes:
+    def __init__(
+        self,
+        environment: Environment,
+        disk: Disk,
+        history: History,
+        membership: MembershipAgent,
+        view: ChainView,
+        evidence: Evidence,
+        collector: CertificateCollector,
+        results: Results,
+        votes: PhoneVotes,
+        explain_outage: Callable[[], str],
+    ) -> None:
+        """`explain_outage` returns why this server cannot serve the open round, or ""."""
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._disk = disk
+        self._history = history
+        self._membership = membership
+        self._view = view
+        self._evidence = evidence
+        self._collector = collector
+        self._results = results
+        self._votes = votes
+        self._explain_outage = explain_outage
+        self._uploads = PartialUploads()
+        self._phone_limiter = RateLimiter(
+            "requests of a phone", PHONE_REQUESTS_PER_SECOND, PHONE_REQUEST_BURST
+        )
+
+    def handle_request(
+        self,
+        route: str,
+        query: Mapping[str, str],
+        body: bytes,
+        send_answer: Callable[[Answer], None],
+    ) -> None:
+        """`route` is the method, a space and the path. `send_answer` is called exactly once."""
+        try:
+            if (handler := ROUTES.get(route)) is None:
+                raise RefusalError("unknown_route", f"expected one of {', '.join(ROUTES)}")
+            parameters = parse_parameters(query)
+            if parameters.list_sequence > (count := len(self._history.keyring.server_lists)):
+                message = f"list is {parameters.list_sequence}; this server has {count} lists"
+                raise RefusalError("unavailable", message)
+            if (sections := decode_body(body)).evidence is not None:
+                send_answer = partial(self._send_after_sync, send_answer)
+            handler(self, _Request(parameters, sections, send_answer))
+        except (FormatError, VerificationError) as error:
+            send_answer(RefusalError("invalid_request", str(error)).answer)
+        except RefusalError as error:
+            send_answer(error.answer)
+
+    def _handle_enrollment(self, request: _Request) -> None:
+        signed = require_section(request.body.signed, "signed")
+        ticket = Ticket.decode_record(signed.statement)
+        self._view.check_network(ticket)
+        if not signed.is_signed_by(ticket.voter, ticket.public_key):
+            raise RefusalError("invalid_signature", "the key of the ticket has not signed it")
+        self._check_availability()
+        registered = self._history.epoch.registry.members.get(ticket.voter)
+        if registered is not None and registered.signing_key == ticket.public_key:
+            self._send_body(request, 200)
+            return
+        self._view.check_not_revoked(ticket.voter)
+        if registered is not None:
+            raise RefusalError("invalid_ticket", f"voter {ticket.voter} has another key")
+        if not self._membership.submit_phone(self._verify_ticket(ticket)):
+            raise RefusalError("overloaded", "too many phones wait for a decision", 60)
+        self._send_body(request, 202)
+
+    def _verify_ticket(self, ticket: Ticket) -> Member:
+        try:
+            member = msgspec.msgpack.decode(ticket.authorization, type=Member)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise RefusalError(
+                "invalid_ticket", f"its authorization is invalid: {error}"
+            ) from error
+        actual = (member.index, member.signing_key, member.is_intermittent)
+        if actual != (ticket.voter, ticket.public_key, True):
+            raise RefusalError("invalid_ticket", "its authorization is for another phone")
+        if not self._history.keyring.is_authorized(member):
+            raise RefusalError("invalid_ticket", "no current enrollment key has signed it")
+        return member
+
+    def _handle_state(self, request: _Request) -> None:
+        parameters, status = request.parameters, self._view.get_status()
+        oldest_round = status.last_final_round - parameters.backlog + 1
+        round_number = max(parameters.after + 1, oldest_round)
+        if round_number > status.last_decided_round:
+            self._check_availability()
+            self._send_body(request, 200, status=status)
+            return
+        sections: dict[str, Any] = {"status": status}
+        is_next = round_number == parameters.after + 1
+        if not (is_next and parameters.decided):
+            has_base = is_next and bool(parameters.base)
+            transfer, payload = self._results.get_payload(round_number, has_base)
+            if parameters.payload == transfer.payload_digest.hex():
+                transfer = replace(transfer, offset=min(parameters.offset, transfer.size))
+            sections |= {"transfer": transfer, "payload": payload[transfer.offset :]}
+        send_certificate: CertificateCallback = partial(self._send_certificate, request, **sections)
+        is_final = round_number <= status.last_final_round
+        if not is_final:  # a server that is cut off would hide that the round has become final
+            self._check_availability()
+        if (certificate := self._results.find_certificate(round_number, is_final)) is not None:
+            send_certificate(certificate)
+            return
+        self._check_availability()
+        self._collector.check_capacity()
+        self._results.collect_certificate(round_number, is_final, send_certificate)
+
+    def _handle_confirmation(self, request: _Request) -> None:
+        signed = require_section(request.body.signed, "signed")
+        self._collector.check_capacity()
+        self._check_availability()
+        confirmation = self._view.verify_request(signed, Confirmation)
+        round_number, voter = confirmation.round_number, confirmation.voter
+        self._phone_limiter.take_token(voter, self._clock.now)
+        if request.body.evidence is not None:
+            self._evidence.add_certificate(request.body.evidence)
+            self._outbox.notify_progress()  # the driver logs a contradiction
+        if round_number > self._history.last_final_round:
+            raise RefusalError("unavailable", f"round {round_number} is not decided on this server")
+        self._results.limit_cold_read(round_number)
+        if confirmation.decision_hash != (expected := self._view.get_decision_hash(round_number)):
+            message = f"the decision_hash of round {round_number} is {expected.hex()}"
+            raise RefusalError("other_result", message)
+        # Other signatures in `signed` would only enlarge the request.
+        signature = next(item for item in signed.signatures if item.signer == voter)
+        encoded = Signed(signed.statement, (signature,)).encode_record()
+        self._collector.collect_certificate(
+            Subject(Participation, round_number, voter),
+            self._collector.create_sender(partial(SignatureRequest, confirmations=(encoded,))),
+            partial(self._send_certificate, request),
+        )
+
+    def _handle_vote(self, request: _Request) -> None:
+        signed = require_section(request.body.signed, "signed")
+        transfer = require_section(request.body.transfer, "transfer")
+        part = require_section(request.body.payload, "payload")
+        self._collector.check_capacity()
+        self._check_availability()
+        vote, status = self._view.verify_request(signed, Vote), self._view.get_status()
+        self._phone_limiter.take_token(vote.voter, self._clock.now)
+        if vote.round_number > status.last_final_round + 1:
+            message = f"the last final round on this server is {status.last_final_round}"
+            raise RefusalError("round_not_open", message)
+        if vote.task != status.task:
+            raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {status.task}")
+        self._results.limit_cold_read(vote.round_number)
+        vector = None
+        if self._votes.needs_vector(vote):
+            if transfer.size > (limit := compute_max_payload_size(vote.task)):
+                raise RefusalError("too_large", f"size is {transfer.size}; the limit is {limit}")
+            payload = self._uploads.add_part(vote.voter, transfer, part, self._clock.now)
+            if isinstance(payload, Transfer):
+                self._send_body(request, 202, transfer=payload)
+                return
+            vector = self._decode_vote(vote, transfer.base_round, payload)
+        self._votes.submit_vote(vote, vector, partial(self._send_certificate, request))
+
+    def _decode_vote(self, vote: Vote, base_round: int, payload: bytes) -> Vector:
+        if base_round not in (0, vote.round_number - 1):
+            raise FormatError(f"base_round is {base_round}; expected 0 or {vote.round_number - 1}")
+        if (codec := self._results.find_codec(base_round)) is None:
+            raise RefusalError("unknown_base", f"the labels of round {base_round} are lost")
+        vector = codec.decode_payload(payload).vector
+        if compute_vector_digest(vector) != vote.vote_digest:
+            raise FormatError("the vector of the payload does not have the vote_digest")
+        return vector
+
+    def _check_availability(self) -> None:
+        if reason := self._explain_outage():
+            raise RefusalError("unavailable", reason)
+
+    def _send_after_sync(self, send_answer: Callable[[Answer], None], answer: Answer) -> None:
+        self._disk.call_after_sync(partial(send_answer, answer))
+
+    def _send_certificate(
+        self, request: _Request, outcome: Signed | RefusalError, **sections: Any
+    ) -> None:
+        if isinstance(outcome, RefusalError):
+            request.send_answer(outcome.answer)
+        else:
+            self._send_body(request, 200, signed=outcome, **sections)
+
+    def _send_body(self, request: _Request, status_code: int, **sections: Any) -> None:
+        start = request.parameters.list_sequence
+        lists = self._history.keyring.server_lists[start : start + MAX_LIST_COUNT]
+        if len(lists) == MAX_LIST_COUNT:
+            sections = {}
+        body = Body(server_lists=tuple(item.signed for item in lists), **sections)
+        request.send_answer(Answer(status_code, encode_body(body)))
+
+
+ROUTES = {
+    "PUT /v1/enrollment": Routes._handle_enrollment,
+    "GET /v1/state": Routes._handle_state,
+    "PUT /v1/confirmation": Routes._handle_confirmation,
+    "PUT /v1/vote": Routes._handle_vote,
+}

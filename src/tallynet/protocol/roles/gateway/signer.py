@@ -1,0 +1,131 @@
+"""A listed server signs, for any gateway, the statements that its own fsynced state implies."""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.gateway import PhoneAdmissions, SignatureReply, SignatureRequest
+from tallynet.protocol.records.confirmations import ConfirmationState
+from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
+from tallynet.protocol.replication.finality import Finality
+from tallynet.protocol.replication.freshness import Freshness
+from tallynet.protocol.roles.gateway.answers import RefusalError
+from tallynet.protocol.roles.gateway.chain_view import ChainView
+from tallynet.protocol.roles.gateway.evidence import Evidence
+from tallynet.voter_protocol.certificates import Signed
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.keys import SigningKey
+from tallynet.voter_protocol.statements import NO_VOTE_ID, Confirmation, ServerStatement
+
+
+class Signer:
+    def __init__(
+        self,
+        environment: Environment,
+        disk: Disk,
+        history: History,
+        freshness: Freshness,
+        finality: Finality,
+        view: ChainView,
+        evidence: Evidence,
+        key: SigningKey,
+        is_ready: Callable[[], bool],
+    ) -> None:
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._disk = disk
+        self._history = history
+        self._freshness = freshness
+        self._finality = finality
+        self._view = view
+        self._evidence = evidence
+        self._key = key
+        self._is_ready = is_ready
+        self._confirmations: list[tuple[int, Confirmation]] = []  # unmerged, with their gateways
+        self._is_merging = False
+
+    def explain_refusal(self) -> str:
+        """Return why this server signs nothing, or "" if it signs."""
+        keyring = self._history.keyring
+        if not self._is_ready():
+            return "this server is catching up"
+        if self._freshness.get_acceptor_status(self._history.height) is AcceptorStatus.WIPED:
+            return "this server has lost its disk, and no decision has renewed it yet"
+        server = self._view.server_list.find_server(self._index) if keyring.server_lists else None
+        if server is None or server.public_key != self._key.public_key:
+            return "the newest server list does not have this server's key"
+        if keyring.first_replaced_round:
+            return "the network was recovered, and needs `tallynet gateway publish`"
+        if (round_number := self._evidence.find_contradicted_round()) is not None:
+            return f"a phone has shown a certificate of another result of round {round_number}"
+        return ""
+
+    def handle_admissions(self, sender: int, message: PhoneAdmissions) -> None:
+        history, height = self._history, message.height
+        if self.explain_refusal() or not BOOTSTRAP_HEIGHT < height <= history.height:
+            return
+        position = history.epoch if height == history.height else history.get_decision(height)
+        receipts = (
+            self._view.build_receipt(position.round_number, position.attempt, voter, vote_id)
+            for voter, vote_id in message.admissions.items()
+            if len(vote_id) == len(NO_VOTE_ID)
+        )
+        self._sign_after_sync(message.gateway, receipts)
+
+    def handle_request(self, sender: int, request: SignatureRequest) -> None:
+        if self.explain_refusal():
+            return
+        view = self._view
+        statements: list[ServerStatement | None] = [view.find_result(*r) for r in request.results]
+        statements += (view.fetch_receipt(*item) for item in request.receipts)
+        self._sign_after_sync(sender, statements)
+        for encoded in request.confirmations:
+            # The sender can be at a height with another registry.
+            with contextlib.suppress(FormatError, RefusalError):
+                self._add_confirmation(sender, Signed.decode_record(encoded))
+        self._merge_confirmations()
+
+    def _add_confirmation(self, gateway: int, signed: Signed) -> None:
+        if gateway == self._index:  # it has just been verified
+            confirmation = Confirmation.decode_record(signed.statement)
+        else:
+            confirmation = self._view.verify_request(signed, Confirmation)
+        round_number = confirmation.round_number
+        if round_number <= self._history.last_final_round and (
+            confirmation.decision_hash == self._view.get_decision_hash(round_number)
+        ):
+            self._confirmations.append((gateway, confirmation))
+
+    def _merge_confirmations(self) -> None:
+        """A merge writes a set of the whole fleet, so there is one for each fsync."""
+        if self._is_merging or not self._confirmations:
+            return
+        batch, self._confirmations, self._is_merging = self._confirmations, [], True
+        last_final_round = self._finality.last_final_round
+        if voters := [item.voter for _, item in batch if item.round_number > last_final_round]:
+            self._finality.merge_state(ConfirmationState(PeerSet.from_indices(voters)))
+        answers: defaultdict[int, list[ServerStatement | None]] = defaultdict(list)  # by gateway
+        for gateway, item in batch:
+            answers[gateway].append(self._view.fetch_participation(item.round_number, item.voter))
+        for gateway, statements in answers.items():
+            self._sign_after_sync(gateway, statements)
+        self._disk.call_after_sync(self._handle_merge_sync)
+
+    def _handle_merge_sync(self) -> None:
+        self._is_merging = False
+        self._merge_confirmations()
+
+    def _sign_after_sync(self, gateway: int, statements: Iterable[ServerStatement | None]) -> None:
+        if encoded := [item.encode_record() for item in statements if item is not None]:
+            self._disk.call_after_sync(partial(self._send_signatures, gateway, encoded))
+
+    def _send_signatures(self, gateway: int, statements: list[bytes]) -> None:
+        if not self.explain_refusal():
+            signatures = [(item, self._key.create_signature(item)) for item in statements]
+            self._outbox.send_message(gateway, SignatureReply(self._history.height, signatures))

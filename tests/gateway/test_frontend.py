@@ -1,0 +1,215 @@
+"""The limits of the HTTPS server, with a peer that echoes each body."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from random import Random
+
+import pytest
+from cryptography.hazmat.primitives import serialization
+
+from tallynet.cluster.gateway_authority import GatewayAuthority
+from tallynet.protocol.roles.gateway.answers import Answer, RefusalError
+from tallynet.runtime.event_loop import EventLoop
+from tallynet.runtime.gateway import connections, frontend, service
+from tallynet.voter_protocol.keys import derive_signing_key
+from tests.cluster.support import HANG_TIMEOUT_SECONDS
+from tests.voter_protocol.support import mutate_bytes
+
+HOST, MAX_BODY_BYTES = "127.0.0.1", 1_000
+GET = b"GET /v1/state?list=1 HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"
+
+
+def build_put(headers, body=b""):
+    return b"PUT /v1/vote HTTP/1.1\r\nHost: a\r\n" + headers + b"\r\n\r\n" + body
+
+
+class Endpoint:
+    def __init__(self, port, tls_root):
+        self.port, self.tls_context = port, ssl.create_default_context(cadata=tls_root)
+        self.writers = []
+
+    async def open_connection(self, data=b"", source=HOST):
+        reader, writer = await asyncio.open_connection(
+            HOST, self.port, ssl=self.tls_context, local_addr=(source, 0)
+        )
+        self.writers.append(writer)
+        writer.write(data)
+        return reader
+
+    async def read_headers(self, data, source=HOST):
+        reader = await self.open_connection(data, source)
+        return (await reader.readuntil(b"\r\n\r\n")).decode()
+
+    async def read_status(self, data, source=HOST):
+        return int((await self.read_headers(data, source)).split()[1])
+
+
+async def read_until_closed(reader):
+    with contextlib.suppress(OSError):
+        return await reader.read()
+    return b""
+
+
+@pytest.fixture
+def run_with_frontend(tmp_path):
+    authority, key = GatewayAuthority(tmp_path), derive_signing_key(b"tls").private_key
+    (tmp_path / "gateway.crt").write_bytes(authority.issue_certificate(HOST, key.public_key()))
+    formats = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    (tmp_path / "gateway.key").write_bytes(
+        key.private_bytes(*formats, serialization.NoEncryption())
+    )
+
+    async def echo_body(route, query, body):
+        return Answer(200, body)
+
+    async def serve_test(run_test, request_rate):
+        server = frontend.Frontend(
+            echo_body,
+            service.load_tls_context(tmp_path),
+            request_rate,
+            MAX_BODY_BYTES,
+            frontend.create_duration_histogram(),
+        )
+        with socket.create_server((HOST, 0)) as listener:
+            listener.setblocking(False)
+            task = asyncio.create_task(server.serve_until_cancelled([listener]))
+            endpoint = Endpoint(listener.getsockname()[1], authority.tls_root)
+            await asyncio.wait_for(run_test(endpoint), HANG_TIMEOUT_SECONDS)
+            assert not task.done()
+            for writer in endpoint.writers:
+                writer.transport.abort()
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+
+    def run_test_function(run_test, request_rate=1_000):
+        with asyncio.Runner(loop_factory=EventLoop) as runner:
+            runner.run(serve_test(run_test, request_rate))
+
+    return run_test_function
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_body_at_the_limit_passes(run_with_frontend, version):
+    async def run_test(endpoint):
+        endpoint.tls_context.minimum_version = endpoint.tls_context.maximum_version = version
+        request = build_put(b"Content-Length: 1000\r\nConnection: close", b"x" * 1_000)
+        answer = await read_until_closed(await endpoint.open_connection(request))
+        assert answer.startswith(b"HTTP/1.1 200") and answer.endswith(b"\r\n\r\n" + b"x" * 1_000)
+
+    run_with_frontend(run_test)
+
+
+def test_oversized_or_slow_body_is_refused(run_with_frontend, monkeypatch):
+    async def run_test(endpoint):
+        assert await endpoint.read_status(build_put(b"Content-Length: 1001")) == 413
+        chunks = b"258\r\n%s\r\n" % (b"x" * 600) * 2
+        assert await endpoint.read_status(build_put(b"Transfer-Encoding: chunked", chunks)) == 413
+        expecting = build_put(b"Content-Length: 5\r\nExpect: 100-continue")
+        assert await endpoint.read_status(expecting) == 100
+        monkeypatch.setattr(frontend, "BODY_TIMEOUT_SECONDS", 0.05)
+        assert await endpoint.read_status(build_put(b"Content-Length: 5", b"x")) == 408
+
+    run_with_frontend(run_test)
+
+
+def test_buffered_uploads_are_bounded(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(frontend, "MAX_BUFFERED_BYTES", 1_000)
+
+    async def run_test(endpoint):
+        complete = build_put(b"Content-Length: 600", b"x" * 600)
+        await endpoint.open_connection(complete[:-1])
+        while "503" not in (headers := await endpoint.read_headers(complete)).split()[1]:
+            pass
+        assert "Retry-After: " in headers
+        assert await endpoint.read_status(GET) == 200
+        endpoint.writers[0].transport.abort()
+        while await endpoint.read_status(complete) != 200:
+            pass
+
+    run_with_frontend(run_test)
+
+
+@pytest.mark.parametrize("name", ["IDLE_TIMEOUT_SECONDS", "LIFETIME_SECONDS"])
+def test_connection_without_a_request_is_closed(run_with_frontend, monkeypatch, name):
+    for other_name in ("IDLE_TIMEOUT_SECONDS", "LIFETIME_SECONDS"):
+        monkeypatch.setattr(connections, other_name, 0.05 if other_name == name else 1_000)
+
+    async def run_test(endpoint):
+        assert await read_until_closed(await endpoint.open_connection(GET[:20])) == b""
+
+    run_with_frontend(run_test)
+
+
+def test_connections_are_bounded_and_released(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 3)
+
+    async def run_test(endpoint):
+        for _ in range(3):
+            await endpoint.open_connection()
+        with pytest.raises(OSError):
+            await endpoint.open_connection()
+        endpoint.writers[0].transport.abort()
+        while True:
+            with contextlib.suppress(OSError):
+                assert await endpoint.read_status(GET) == 200
+                return
+
+    run_with_frontend(run_test)
+
+
+def test_rate_limit_of_one_address_spares_the_others(run_with_frontend):
+    async def run_test(endpoint):
+        requests = GET.replace(b"close", b"keep-alive") * 100 + GET
+        answers = await read_until_closed(await endpoint.open_connection(requests))
+        assert answers.count(b"HTTP/1.1 200") >= 10
+        assert answers.count(b"HTTP/1.1 429") == answers.count(b"Retry-After: ") > 0
+        assert await endpoint.read_status(GET, source="127.0.0.2") == 200
+
+    run_with_frontend(run_test, request_rate=1)
+
+
+def test_ipv6_addresses_are_limited_by_network():
+    hosts = ["2001:db8::1", "2001:db8::2:1", "2001:db8:0:1::1", "::ffff:192.0.2.1", "192.0.2.1"]
+    groups = list(map(connections.get_address_group, hosts))
+    assert groups[0] == groups[1] != groups[2] and groups[3] == groups[4]
+
+
+def test_mutated_http_gets_no_server_error(run_with_frontend, monkeypatch):
+    monkeypatch.setattr(connections, "IDLE_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(frontend, "BODY_TIMEOUT_SECONDS", 0.5)
+    random = Random(1)
+    seeds = [
+        GET,
+        GET.replace(b"/v1", b"http://[::1]:80/%ff/v1"),
+        build_put(b"Content-Length: 1", b"x"),
+    ]
+    seeds.append(build_put(b"Transfer-Encoding: chunked", b"1\r\nx\r\n0\r\n\r\n"))
+
+    async def run_test(endpoint):
+        requests = [mutate_bytes(random.choice(seeds), random) for _ in range(400)]
+        readers = [await endpoint.open_connection(request) for request in requests]
+        answers = await asyncio.gather(*map(read_until_closed, readers))
+        assert {b"200", b"400"} <= {answer[9:12] for answer in answers}
+        assert [r for r, a in zip(requests, answers, strict=True) if a[9:10] == b"5"] == []
+        assert await endpoint.read_status(GET) == 200
+
+    run_with_frontend(run_test)
+
+
+def test_full_queue_of_the_peer_is_refused_at_once(monkeypatch):
+    monkeypatch.setattr(service, "MAX_QUEUED_COUNT", 2)
+
+    def answer_request(route, query, body, send_answer):
+        send_answer(Answer(200, body))
+
+    async def submit_requests():
+        queue = service.PeerQueue(answer_request)
+        for _ in range(2):
+            requests = [queue.submit_request("", {}, b"") for _ in range(3)]
+            *answers, error = await asyncio.gather(*requests, return_exceptions=True)
+            assert answers == [Answer(200, b"")] * 2
+            assert isinstance(error, RefusalError) and error.answer.status_code == 503
+
+    asyncio.run(submit_requests())
