@@ -38,6 +38,9 @@ def exceed_bound(configuration: Configuration, violation: str) -> list[Configura
 
 TWO_DECISIONS = "chosen_decision"
 TWO_RESULTS = "final_result"
+DOUBLED_VOTER, WRONG_TALLY, DROPPED_VOTE = "is_doubled", "is_miscounted", "is_dropped"
+UNACCOUNTED_VOTE, UNRECOVERED_VOTE, LOST_LEDGER = "is_unaccounted", "is_unrecovered", "is_lost"
+LOST_BATCH = "sum_holders"
 TWO_VOTES = "acknowledged_vote==vote"
 LOST_VOTE = "closed_vote==acknowledged_vote"
 TWO_LOGS = "longest_committed_log"
@@ -96,6 +99,16 @@ _intermittent_membership = configure_model(
 )
 _partition = configure_model("partition", N=5)
 _partition_with_removal = configure_model("partition", N=5, REMOVED_PEERS={3, 4})
+_one_upload = configure_model("ledger", VOTES={0}, UPLOADS=1)
+_two_uploads = configure_model("ledger", VOTES={0})
+_wiped_ledger = configure_model("ledger", VOTES={0}, UPLOADS=1, WIPE_PEERS={0})
+_two_vectors = configure_model("ledger", VOTES={0, 1}, HEIGHTS=2)
+_two_voters = configure_model("ledger", VOTES={0, 2}, HEIGHTS=2)
+_removed_voter = configure_model("ledger", "WITH_REMOVAL", VOTES={2}, UPLOADS=1, HEIGHTS=2)
+_keepers = configure_model("keepers", N=3, WIPE_PEERS={0, 1, 2})
+_changing_keepers = configure_model("keepers", "WITH_KEEPER_CHANGES", N=3)
+_replaced_keeper = configure_model("keepers", N=3, LEAVING_PEERS={0}, JOINING_PEERS={1, 2})
+_leaving_keeper = _keepers.add_macros("LEAVING_PEERS=1", "JOINING_PEERS=4")
 
 REMOVED_RULES = [
     *remove_rule(_decision, "BUG_NO_ADOPTION", TWO_DECISIONS),
@@ -152,6 +165,25 @@ REMOVED_RULES = [
     *remove_rule(_partition, "BUG_VOTE_IS_CONFIRMATION", MINORITY_FINALIZES),
     *remove_rule(_partition, "BUG_MAJORITY_OF_ACCEPTORS", MINORITY_FINALIZES),
     *remove_rule(_partition_with_removal, "BUG_REMOVAL_LOWERS_MAJORITY", MINORITY_FINALIZES),
+    *remove_rule(_partition, "BUG_CHECKPOINT_CONFIRMS", MINORITY_FINALIZES),
+    *remove_rule(_two_uploads, "BUG_LISTED_VOTER_ADMITTED", DOUBLED_VOTER),
+    *remove_rule(_two_uploads, "BUG_RECOVERY_IGNORES_OWN_BATCH", DOUBLED_VOTER),
+    *remove_rule(_one_upload, "BUG_OPEN_CELL_OMITTED", UNACCOUNTED_VOTE),
+    *remove_rule(_one_upload, "BUG_SUMMED_VOTER_RELEASED", UNACCOUNTED_VOTE),
+    *remove_rule(_one_upload, "BUG_RELEASED_VOTES_DELETED", UNACCOUNTED_VOTE),
+    *remove_rule(_one_upload, "BUG_UNRECORDED_SUM_DELETED", LOST_LEDGER),
+    *remove_rule(_wiped_ledger, "BUG_SUM_RECORDED_BEFORE_STORED", LOST_LEDGER),
+    *remove_rule(_wiped_ledger, "BUG_FINAL_BEFORE_RECOVERY_IS_STORED", LOST_LEDGER),
+    *remove_rule(_two_vectors, "BUG_RELEASE_KEEPS_ATTEMPT", DROPPED_VOTE),
+    *remove_rule(_two_voters, "BUG_FINAL_IGNORES_INVENTORY", UNRECOVERED_VOTE),
+    *remove_rule(_removed_voter, "BUG_REMOVED_VOTER_COUNTS", "lacks_quorum"),
+    *remove_rule(_keepers, "BUG_MINORITY_STORES_SUM", LOST_BATCH),
+    *remove_rule(_keepers, "BUG_RECEIPT_OF_EARLIER_HEIGHT", LOST_BATCH),
+    *remove_rule(_keepers, "BUG_RECEIPTS_OF_RESTARTED_KEEPERS", LOST_BATCH),
+    *remove_rule(_keepers, "BUG_UNPOLLED_RESTART_IGNORED", LOST_BATCH),
+    *remove_rule(_changing_keepers, "BUG_FORMER_KEEPER_DELETES", LOST_BATCH),
+    *remove_rule(_replaced_keeper, "BUG_REMOVAL_WITHOUT_HANDOVER", LOST_BATCH),
+    *remove_rule(_leaving_keeper, "BUG_LEAVING_SERVER_KEEPS", LOST_BATCH),
 ]
 
 # Every rule is in place, and the faults are just beyond the bounds.
@@ -185,6 +217,33 @@ _TWO_FAULTY_PEERS = {"ROLLBACK_PEERS": {0}, "WIPE_PEERS": {0, 1}}
 
 # Every rule is in place, and the faults reach the bounds. The longest searches start first.
 LARGE_SEARCHES = [
+    configure_model("ledger", VOTES={0, 2}, FOLDS=2, WIPE_PEERS={0}),
+    configure_model("ledger", "WITH_REMOVAL", VOTES={0, 2}, CELLS=2),
+    configure_model("ledger", WIPE_PEERS={0}),
+    *remove_rule(
+        configure_model("ledger", "WITH_REMOVAL", VOTES={0, 2}),
+        "BUG_SUM_OF_ENDED_ATTEMPT",
+        WRONG_TALLY,
+    ),
+    *remove_rule(
+        configure_model("ledger", VOTES={0, 2}), "BUG_INVENTORY_OF_EARLIER_HEIGHT", UNRECOVERED_VOTE
+    ),
+    *remove_rule(
+        configure_model("ledger", VOTES={0}, HEIGHTS=4), "BUG_RECOVERY_IGNORES_SUM", DOUBLED_VOTER
+    ),
+    *remove_rule(
+        configure_model("ledger", VOTES={0, 1}), "BUG_EARLIER_LEDGER_ACKNOWLEDGES", DROPPED_VOTE
+    ),
+    configure_model("keepers", N=5, WIPE_PEERS={0, 1, 2, 3, 4}, LEAVING_PEERS={0}),
+    configure_model("keepers", "WITH_KEEPER_CHANGES", N=4, WIPE_PEERS={0, 1, 2, 3}),
+    configure_model(
+        "keepers",
+        N=4,
+        HEIGHTS=4,
+        WIPE_PEERS={0, 1, 2, 3},
+        LEAVING_PEERS={0, 1},
+        JOINING_PEERS={2, 3},
+    ),
     configure_model(
         "freshness", _POLLS, _NONCES, N=3, BALLOTS=3, RESTART_PEERS={0}, **_ALL_FAULTS_ON_PEER_0
     ),

@@ -120,8 +120,19 @@ proctype run_proposer(byte side) {
         fi
     }
     :: d_step { CAN_DECIDE && S.is_decided && IS_CONFIRMED; finalize_round() }
-    /* At worst, every vote is carried over. */
-    :: d_step { CAN_DECIDE; printf("proposer of side %d aborts\n", side); record_decision() }
+    /* A checkpoint keeps every vote, and so does an abort at worst. Neither ends a wait for
+     * confirmations, although it belongs to the next round. */
+    :: d_step {
+        CAN_DECIDE;
+        printf("proposer of side %d decides a checkpoint or an abort\n", side);
+        record_decision();
+#ifdef BUG_CHECKPOINT_CONFIRMS
+        if
+        :: S.is_decided -> finalize_round()
+        :: else
+        fi
+#endif
+    }
 #if REMOVED_PEERS
     :: d_step {
         CAN_DECIDE && IS_CUT && side == 0;
