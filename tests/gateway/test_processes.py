@@ -22,7 +22,6 @@ from tests.gateway.processes import (
     create_network,
     finish_round,
     send_from_all,
-    send_request,
     send_with_failover,
     submit_phone_votes,
 )
@@ -116,31 +115,17 @@ def test_running_network_gains_gateways_and_phones_and_changes_its_list(tmp_path
         }
 
 
-def test_recovery_stops_certificates_until_a_list_names_its_round(tmp_path):
+def test_recovery_publishes_a_list_that_names_its_round(tmp_path):
     with create_network(tmp_path, server_count=4, phone_count=10) as network:
         network.start_servers(network.servers)
         run_round(network, 1, network.servers, network.phones)
         phone, path = network.phones[0], network.get_path(0)
         network.kill_server(2)
         network.kill_server(3)
-        run_command(
-            "cluster", "recover", tmp_path, path, "--lost", 2, "--lost", 3, "--after-round", 1
-        )
-        wait_until(
-            lambda: (
-                "gateway publish"
-                in network.cluster.get_log_path(network.cluster.peers[0]).read_text()
-            )
-        )
-        run_command("gateway", "publish", tmp_path, path)
-        reply = send_with_failover(
-            phone, lambda p: p.build_state_request(0), lambda r: r.statement.list_sequence == 2
-        )
-        assert (phone.server_list.first_replaced_round, reply.statement.round_number) == (2, 1)
-        assert (
-            send_request(phone, phone.server_list.servers[0], phone.build_confirmation(1)).code
-            == "200"
-        )
+        run_command("cluster", "recover", tmp_path, path, "--lost=2", "--lost=3", "--after-round=1")
+        assert send_with_failover(phone, lambda p: p.build_confirmation(1)).code == "200"
+        assert (phone.server_list.sequence, phone.server_list.first_replaced_round) == (2, 2)
+        assert [server.index for server in phone.server_list.servers] == [0, 1]
         run_round(network, 2, [0, 1], network.phones)
 
 

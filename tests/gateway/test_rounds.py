@@ -18,7 +18,7 @@ from tallynet.voter_protocol.statements import (
     decode_statement,
 )
 from tests.gateway.simulated import Fleet, sign_certificate, sign_list
-from tests.simulation.support import submit_votes
+from tests.simulation.support import submit_recovery, submit_votes
 
 
 def record_signatures(fleet):
@@ -348,3 +348,24 @@ def test_rounds_are_exact_under_random_faults(seed):
         assert any(receipts)
         assert not any(is_receipt_violated(r, result, outcomes[r.voter]) for r in receipts if r)
         fleet.advance_time(5)
+
+
+def test_recovered_network_signs_nothing_until_a_list_names_the_open_round():
+    fleet = Fleet(server_count=4)
+    fleet.run_round(1)
+    phone = fleet.phones[0]
+    fleet.simulation.stop_peers([2, 3])
+
+    def repeat_recovery():
+        submit_recovery(fleet.simulation, 0, [2, 3])
+        return fleet.get_peer(0).registry.removed
+
+    fleet.wait_until(repeat_recovery)
+    fleet.advance_time(5)
+    for sequence, first_round, expected_code in (
+        (2, 0, "unavailable"),
+        (3, 3, "unavailable"),
+        (4, 2, "200"),
+    ):
+        fleet.publish_list(sign_list(sequence, [0, 1], first_round))
+        assert fleet.send_request(phone, 0, phone.build_confirmation(1)).code == expected_code

@@ -5,18 +5,14 @@ from pathlib import Path
 import click
 
 from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE, PORT, SECONDS
-from tallynet.cli.signing import check_output_path, wait_for_status
+from tallynet.cli.signing import check_output_path
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import GatewayAuthority, read_tls_root
 from tallynet.cluster.gateways import SERVER_LIST_NAME, GatewayRequest, enable_gateway
-from tallynet.cluster.server_lists import read_network_keyring, sign_server_list
+from tallynet.cluster.server_lists import sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import issue_tickets
-from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
-from tallynet.protocol.records.keyring import Keyring
-from tallynet.runtime.api.remedies import append_fault
-from tallynet.runtime.directory import read_genesis
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig
@@ -100,17 +96,7 @@ def publish_list(
     added = [read_document(path, GatewayRequest) for path in request_paths]
     client = Client.from_peer_directory(peer_directory)
     orders = sign_server_list(directory, client, added, removed, root, first_replaced_round or 0)
-    client.submit_key_orders(orders)
-    sequence = orders[-1].sequence
-    status = wait_for_status(client, lambda status: status.key_sequence >= sequence, timeout)
-    if status.key_sequence < sequence:
-        message = f"no decision has applied the list after {timeout:g} s; the peer keeps trying"
-        raise OperatorError(append_fault(message, status))
-    keyring = read_network_keyring(Keyring.from_genesis(read_genesis(directory)), client)
-    newest = keyring.server_lists[-1] if keyring.server_lists else None
-    if newest is None or newest.signed.encode_record() != orders[-1].server_list:
-        raise OperatorError("an order of another ledger has overtaken the list; publish it again")
-    replace_file(directory / SERVER_LIST_NAME, orders[-1].server_list, PUBLIC_FILE_MODE)
+    newest = submit_server_list(directory, client, orders, timeout)
     click.echo(
         f"Server list {newest.content.sequence} has {format_peers(newest.servers)}, with a quorum "
         f"of {newest.content.quorum}. Ship {directory / SERVER_LIST_NAME} with the application."

@@ -18,6 +18,7 @@ from tallynet.cluster.recovery import (
     repeat_reverted_removals,
     select_unremoved_peers,
 )
+from tallynet.cluster.server_lists import publish_recovery
 from tallynet.consensus.peer_set import MAX_PEER_INDEX
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
@@ -97,6 +98,10 @@ def recover_without_quorum(
             "the network had accepted it, repeat `tallynet membership revoke` and `submit`.",
             err=True,
         )
+    # Even a proposal that the survivors have adopted can differ from one that lost peers chose.
+    open_round = last_round + 1 + bool(first_status.unconfirmed_decision_count)
+    if first_round := publish_recovery(directory, client, open_round * has_advanced, timeout):
+        click.echo(f"A new server list has phones discard their results from round {first_round}.")
 
 
 def _describe_unconfirmed_round(status: Status) -> str:

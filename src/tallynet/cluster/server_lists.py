@@ -1,6 +1,7 @@
 """The operator's changes to the server list of a running network."""
 
 import hashlib
+import time
 from collections.abc import Collection, Sequence
 from functools import reduce
 from pathlib import Path
@@ -8,22 +9,32 @@ from pathlib import Path
 from tallynet.client import Client
 from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
-from tallynet.cluster.gateways import GatewayRequest
+from tallynet.cluster.gateways import SERVER_LIST_NAME, GatewayRequest
 from tallynet.cluster.key_orders import append_order
+from tallynet.cluster.ledger import read_ledger
 from tallynet.cluster.signer import Signer, open_signer
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.errors import OperatorError
 from tallynet.formatting import format_peers
+from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.protocol.records.server_lists import PublishedList
+from tallynet.runtime.api.remedies import append_fault
+from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerList
 
+_POLL_SECONDS = 0.1
 
-def read_network_keyring(first_keyring: Keyring, client: Client) -> Keyring:
+
+def read_network_keyring(genesis: Genesis, client: Client) -> Keyring:
     """Return the keyring after the newest decision, without the orders that none has applied."""
-    return reduce(Keyring.apply_decision, iterate_decisions(client, 0), first_keyring)
+    return reduce(
+        Keyring.apply_decision, iterate_decisions(client, 0), Keyring.from_genesis(genesis)
+    )
 
 
 def sign_server_list(
@@ -49,7 +60,7 @@ def sign_server_list(
         if previous is not None and previous.operator_key != authority.list_key.public_key:
             raise OperatorError(f"{directory / AUTHORITY_KEY_NAME} is the key of another network")
         servers = _select_servers(signer, previous.servers if previous else (), added, removed)
-        network = read_network_keyring(Keyring.from_genesis(signer.genesis), client)
+        network = read_network_keyring(signer.genesis, client)
         rounds = (first_replaced_round, network.first_replaced_round)
         if tls_root is None:
             tls_root = previous.tls_root if previous else authority.tls_root
@@ -70,6 +81,47 @@ def sign_server_list(
         ).encode_record()
         digest = hashlib.sha256(encoded).digest()
         return append_order(signer, KeyOrder(0, "publish", digest, server_list=encoded))
+
+
+def submit_server_list(
+    directory: Path, client: Client, orders: list[KeyOrder], timeout_seconds: float
+) -> PublishedList:
+    """Wait for the decision on the result of `sign_server_list`, then write the list's file."""
+    client.submit_key_orders(orders)
+    deadline = time.monotonic() + timeout_seconds
+    while (status := client.get_status()).key_sequence < orders[-1].sequence:
+        if time.monotonic() >= deadline:
+            message = f"no decision has applied the server list after {timeout_seconds:g} s"
+            raise OperatorError(append_fault(f"{message}; the peer keeps trying", status))
+        time.sleep(_POLL_SECONDS)
+    lists = read_network_keyring(read_genesis(directory), client).server_lists
+    if not lists or lists[-1].signed.encode_record() != orders[-1].server_list:
+        raise OperatorError("an order of another ledger has overtaken the list; publish it again")
+    replace_file(directory / SERVER_LIST_NAME, orders[-1].server_list, PUBLIC_FILE_MODE)
+    return lists[-1]
+
+
+def publish_recovery(
+    directory: Path, client: Client, recovered_round: int, timeout_seconds: float
+) -> int:
+    """Publish the list that a recovery needs, if any. Return its first replaced round, or 0.
+
+    `recovered_round` was undecided when the caller began a recovery; it is 0 without one.
+    """
+    genesis = read_genesis(directory)
+    if not read_ledger(directory).build_keyring(Keyring.from_genesis(genesis)).server_lists:
+        return 0
+    rounds = (recovered_round, read_network_keyring(genesis, client).first_replaced_round)
+    if first_round := min(filter(None, rounds), default=0):
+        try:
+            orders = sign_server_list(directory, client, first_replaced_round=first_round)
+            submit_server_list(directory, client, orders, timeout_seconds)
+        except (OperatorError, OSError) as error:
+            raise OperatorError(
+                f"the network has a quorum, but phones need `tallynet gateway publish "
+                f"--first-replaced-round {first_round}`, which has failed: {error}"
+            ) from error
+    return first_round
 
 
 def _select_servers(
