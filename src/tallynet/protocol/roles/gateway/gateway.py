@@ -98,4 +98,5 @@ class Gateway:
         self._routes.handle_request(route, query, body, send_answer)
 
     def check_timeouts(self) -> None:
+        self.signer.check_timeouts()
         self._collector.check_timeouts()

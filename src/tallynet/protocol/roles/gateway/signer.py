@@ -1,6 +1,7 @@
 """A listed server signs, for any gateway, the statements that its own fsynced state implies."""
 
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -23,6 +24,9 @@ from tallynet.voter_protocol.fields import FormatError
 from tallynet.voter_protocol.keys import SigningKey
 from tallynet.voter_protocol.statements import NO_VOTE_ID, Confirmation, ServerStatement
 
+# A merge of confirmations costs a commit with a set of the whole fleet, and a check of the peer.
+MERGE_INTERVAL_SECONDS = 0.2
+
 
 class Signer:
     def __init__(
@@ -37,6 +41,7 @@ class Signer:
         key: SigningKey,
         is_ready: Callable[[], bool],
     ) -> None:
+        self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._disk = disk
@@ -48,7 +53,7 @@ class Signer:
         self._key = key
         self._is_ready = is_ready
         self._confirmations: list[tuple[int, Confirmation]] = []  # unmerged, with their gateways
-        self._is_merging = False
+        self._merge_time = -math.inf  # the earliest for the next merge
 
     def explain_refusal(self) -> str:
         """Return why this server signs nothing, or "" if it signs."""
@@ -89,7 +94,12 @@ class Signer:
             # The sender can be at a height with another registry.
             with contextlib.suppress(FormatError, RefusalError):
                 self._add_confirmation(sender, Signed.decode_record(encoded))
-        self._merge_confirmations()
+        self.check_timeouts()
+
+    def check_timeouts(self) -> None:
+        if self._confirmations and self._clock.check_deadline(self._merge_time):
+            self._merge_time = self._clock.now + MERGE_INTERVAL_SECONDS
+            self._merge_confirmations()
 
     def _add_confirmation(self, gateway: int, signed: Signed) -> None:
         if gateway == self._index:  # it has just been verified
@@ -103,10 +113,7 @@ class Signer:
             self._confirmations.append((gateway, confirmation))
 
     def _merge_confirmations(self) -> None:
-        """A merge writes a set of the whole fleet, so there is one for each fsync."""
-        if self._is_merging or not self._confirmations:
-            return
-        batch, self._confirmations, self._is_merging = self._confirmations, [], True
+        batch, self._confirmations = self._confirmations, []
         last_final_round = self._finality.last_final_round
         if voters := [item.voter for _, item in batch if item.round_number > last_final_round]:
             self._finality.merge_state(ConfirmationState(PeerSet.from_indices(voters)))
@@ -115,11 +122,6 @@ class Signer:
             answers[gateway].append(self._view.fetch_participation(item.round_number, item.voter))
         for gateway, statements in answers.items():
             self._sign_after_sync(gateway, statements)
-        self._disk.call_after_sync(self._handle_merge_sync)
-
-    def _handle_merge_sync(self) -> None:
-        self._is_merging = False
-        self._merge_confirmations()
 
     def _sign_after_sync(self, gateway: int, statements: Iterable[ServerStatement | None]) -> None:
         if encoded := [item.encode_record() for item in statements if item is not None]:
