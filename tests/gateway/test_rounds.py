@@ -5,8 +5,9 @@ from random import Random
 import pytest
 from msgspec.structs import asdict, replace
 
+from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
-from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.gateway import SignatureReply
 from tallynet.protocol.records.decision import Abort
 from tallynet.voter_protocol.certificates import is_contradiction, is_receipt_violated
@@ -18,7 +19,7 @@ from tallynet.voter_protocol.statements import (
     decode_statement,
 )
 from tests.gateway.simulated import Fleet, sign_certificate, sign_list
-from tests.simulation.support import submit_recovery, submit_votes
+from tests.simulation.support import request_checkpoint, start_peers, submit_recovery, submit_votes
 
 
 def record_signatures(fleet):
@@ -355,6 +356,7 @@ def test_recovered_network_signs_nothing_until_a_list_names_the_open_round():
     fleet.run_round(1)
     phone = fleet.phones[0]
     fleet.simulation.stop_peers([2, 3])
+    fleet.simulation.chain.is_decision_quorum = lambda *_: True  # a recovery has none
 
     def repeat_recovery():
         submit_recovery(fleet.simulation, 0, [2, 3])
@@ -369,3 +371,31 @@ def test_recovered_network_signs_nothing_until_a_list_names_the_open_round():
     ):
         fleet.publish_list(sign_list(sequence, [0, 1], first_round))
         assert fleet.send_request(phone, 0, phone.build_confirmation(1)).code == expected_code
+
+
+def test_vote_ids_outlast_checkpoints_and_stored_sums():
+    fleet = Fleet(phone_count=30)
+    receipts = fleet.submit_votes(fleet.phones[:10], 1)
+    request_checkpoint(fleet.simulation)
+    fleet.advance_time(900)
+    assert fleet.submit_votes(fleet.phones[:10], 1) == receipts
+    fleet.run_round(1, fleet.phones[10:])
+    fleet.advance_time(900)
+    participations = fleet.confirm_result(fleet.phones[:10], 1)
+    assert [item.vote_id for item in participations] == [item.vote_id for item in receipts]
+
+
+def test_lost_labels_are_reported_and_can_be_skipped():
+    fleet = Fleet()
+    for round_number in range(1, KEYFRAME_INTERVAL + 1):
+        fleet.run_round(round_number)
+    fleet.simulation.stop_peers(fleet.servers)
+    for server in fleet.servers:
+        storage = fleet.simulation.nodes[server].storage
+        storage.apply_batch(WriteBatch({}, truncations={Table.LABELS: 2}))
+    start_peers(fleet.simulation, fleet.servers)
+    phone = fleet.create_phone(100)
+    (reply,) = fleet.send_with_failover([phone], lambda _: phone.build_state_request(0))
+    assert reply.code == "labels_lost"
+    reply = fleet.send_request(phone, 0, phone.build_state_request(0, backlog=1))
+    assert reply.statement.round_number == KEYFRAME_INTERVAL

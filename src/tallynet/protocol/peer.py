@@ -229,6 +229,7 @@ class Peer:
                 gateway_key,
                 lambda: self.is_ready,
                 lambda: self.lacks_quorum,
+                lambda: self.requests.list_lost_rounds()[0],
             )
         )
         handlers: Handlers = {

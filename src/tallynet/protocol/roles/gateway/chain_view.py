@@ -124,7 +124,8 @@ class ChainView:
             store = self._states.get_store(batch.height)
             if (vote_ids := store.fetch_closed_set(cell := store.get_voter_cell(voter))) is None:
                 return NO_VOTE_ID if store.has_search_ended(cell) else None
-        return vote_ids[voter] if len(vote_ids[voter]) == len(NO_VOTE_ID) else NO_VOTE_ID
+        vote_id = vote_ids.get(voter, b"")  # that of a removed voter is erased
+        return vote_id if len(vote_id) == len(NO_VOTE_ID) else NO_VOTE_ID
 
     def _compute_decision_hash(self, round_number: int) -> bytes:
         if round_number == 0:
@@ -143,6 +144,6 @@ class ChainView:
             final.labels_digest,
             final.count_exponents_digest or NO_DIGEST,
             len(final.participants),
-            len(self._history.load_epoch(decision.height).registry.members),
+            len(self._history.build_registry(decision.height).members),
             self.task,
         )

@@ -51,6 +51,7 @@ class Gateway:
         key: SigningKey,
         is_ready: Callable[[], bool],
         lacks_quorum: Callable[[], bool],
+        list_lost_rounds: Callable[[], list[int]],
     ) -> None:
         def explain_outage() -> str:
             if not is_ready():
@@ -60,7 +61,7 @@ class Gateway:
         view = ChainView(environment.identity.settings, history, finality, height_states)
         evidence = Evidence(disk, history, view)
         self._collector = collector = CertificateCollector(environment, detector, history, view)
-        results = Results(environment, disk, labels, view, collector)
+        results = Results(environment, disk, labels, view, collector, list_lost_rounds)
         votes = PhoneVotes(environment, detector, history, labels, view, collector)
         self.signer = Signer(
             environment, disk, history, freshness, finality, view, evidence, key, is_ready

@@ -1,6 +1,7 @@
 """The certificates and the labels of decided rounds, in the form that phones download."""
 
 from collections import OrderedDict
+from collections.abc import Callable
 from functools import lru_cache, partial
 
 from tallynet.protocol.chain.labels import LabelStore
@@ -31,12 +32,14 @@ class Results:
         labels: LabelStore,
         view: ChainView,
         collector: CertificateCollector,
+        list_lost_rounds: Callable[[], list[int]],
     ) -> None:
         self._clock = environment.clock
         self._disk = disk
         self._labels = labels
         self._view = view
         self._collector = collector
+        self._list_lost_rounds = list_lost_rounds
         self._certificates: OrderedDict[tuple[Subject, int], Signed] = OrderedDict()  # with a list
         self._cold_reads = RateLimiter(
             "reads of old rounds", COLD_READS_PER_SECOND, COLD_READ_BURST, "overloaded"
@@ -115,6 +118,8 @@ class Results:
     def _encode_labels(self, round_number: int, has_base: bool) -> tuple[Transfer, bytes]:
         self.limit_cold_read(round_number)
         if (labels := self._labels.fetch_labels(round_number)) is None:
+            if round_number in self._list_lost_rounds():
+                raise RefusalError("labels_lost", f"no server has those of round {round_number}")
             message = f"this server is fetching the labels of round {round_number}"
             raise RefusalError("unavailable", message)
         payloads = {
