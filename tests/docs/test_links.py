@@ -6,7 +6,7 @@ import pytest
 
 from tests.docs.support import CODE_BLOCK_PATTERN, REPOSITORY_ROOT
 
-DIRECTORY_NAMES = ("benchmarks", "docs", "examples", "journal", "spec", "src", "tests")
+DIRECTORY_NAMES = ("benchmarks", "clients", "docs", "examples", "journal", "spec", "src", "tests")
 
 
 def find_files(pattern):

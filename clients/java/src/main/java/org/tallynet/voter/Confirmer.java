@@ -1,0 +1,98 @@
+package org.tallynet.voter;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.tallynet.voter.Gateways.RoundsReplaced;
+import org.tallynet.voter.Records.Participation;
+import org.tallynet.voter.Records.Result;
+import org.tallynet.voter.ServerList.Server;
+
+/** PUT /v1/confirmation: confirms stored results, checks receipts, and sends evidence of a fork. */
+final class Confirmer {
+    private final PhoneState state;
+    private final Gateways gateways;
+    private final Application application;
+    private final SigningKey key;
+    private final int voter;
+    private boolean hasSentEvidence;
+
+    Confirmer(
+            PhoneState state, Gateways gateways, Application application, SigningKey key,
+            int voter) {
+        this.state = state;
+        this.gateways = gateways;
+        this.application = application;
+        this.key = key;
+        this.voter = voter;
+    }
+
+    /** {@code resultCertificate} must be fsynced. */
+    void confirmResult(Server server, byte[] resultCertificate)
+            throws IOException, ServerFailure, RoundsReplaced {
+        Result result = PhoneState.decodeResult(resultCertificate);
+        Gateways.Answer answer;
+        try {
+            answer = gateways.sendRequest(server, "confirmation", "", buildRequest(result, null));
+        } catch (ServerFailure failure) {
+            if (failure.code.equals("other_result")) {
+                sendEvidence(resultCertificate);
+            }
+            throw failure;
+        }
+        Signed certificate = gateways.verifyCertificate(answer);
+        Participation participation = new Participation(certificate.statement);
+        FormatException.require(
+                participation.roundNumber == result.roundNumber
+                        && participation.voter == voter
+                        && Arrays.equals(participation.decisionHash, result.decisionHash),
+                "the participation has another round_number, voter or decision_hash");
+        application.acceptParticipation(result.roundNumber, participation.isCounted);
+        if (Arrays.equals(resultCertificate, state.uncheckedResult)) {
+            checkReceipt(result, participation, certificate.encoded);
+        }
+        state.isConfirmed |= result.roundNumber > state.lastFinalRound;
+        state.isRegistered = true;
+        state.save();
+    }
+
+    private void checkReceipt(Result result, Participation participation, byte[] certificate)
+            throws IOException {
+        if (PhoneState.decodeReceipt(state.uncheckedReceipt).isViolatedBy(result, participation)) {
+            state.violation.clear();
+            state.violation.addAll(
+                    Arrays.asList(state.uncheckedReceipt, state.uncheckedResult, certificate));
+            state.save();
+            application.reportViolation(
+                    "round " + result.roundNumber + " does not count the vote of its receipt",
+                    state.copyViolation());
+        }
+        state.uncheckedReceipt = state.uncheckedResult = null;
+    }
+
+    /** Shows every server the phone's own result, at most once in a visit. */
+    void sendEvidence(byte[] resultCertificate) throws IOException, RoundsReplaced {
+        if (hasSentEvidence) {
+            return;
+        }
+        hasSentEvidence = true;
+        byte[] request =
+                buildRequest(PhoneState.decodeResult(resultCertificate), resultCertificate);
+        for (Server server : gateways.listServers()) {
+            try {
+                gateways.sendRequest(server, "confirmation", "", request);
+            } catch (ServerFailure | FormatException failure) {
+                Visit.logFailure(server, failure);
+            }
+        }
+    }
+
+    private byte[] buildRequest(Result result, byte[] evidence) throws IOException {
+        byte[] statement =
+                Records.encodeConfirmation(
+                        state.serverList.networkId, result.roundNumber, voter, result.decisionHash);
+        return new RecordWriter()
+                .writeSection(Body.SIGNED, Signed.signStatement(statement, voter, key))
+                .writeSection(Body.EVIDENCE, evidence)
+                .toBytes();
+    }
+}

@@ -1,0 +1,99 @@
+package org.tallynet.voter;
+
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.tallynet.voter.ServerList.Server;
+
+/** Chooses the servers of one visit, backs off between passes, and keeps the visit's deadline. */
+final class Failover {
+    private static final long MAX_BACKOFF_MILLIS = 60_000;
+
+    private final Random random = new SecureRandom();
+    private final long deadlineMillis;
+    private final Map<String, Long> retryTimesByUrl;
+    private final Set<String> failedUrls = new HashSet<>();
+    private final Map<String, String> refusingUrlsByCode = new HashMap<>();
+    private int passCount;
+
+    /** {@code retryTimesByUrl} outlives the visit. */
+    Failover(long timeoutMillis, Map<String, Long> retryTimesByUrl) {
+        deadlineMillis = readClockMillis() + Math.min(timeoutMillis, Long.MAX_VALUE / 2);
+        this.retryTimesByUrl = retryTimesByUrl;
+    }
+
+    long getRemainingMillis() {
+        return deadlineMillis - readClockMillis();
+    }
+
+    /** Returns a random server that has not failed in this pass, or null at the deadline. */
+    Server selectServer(List<Server> servers) throws InterruptedIOException {
+        while (getRemainingMillis() > 0) {
+            Server selected = null;
+            int candidateCount = 0;
+            long delayMillis = Long.MAX_VALUE;
+            for (Server server : servers) {
+                delayMillis = Math.min(delayMillis, getRetryDelayMillis(server));
+                if (!failedUrls.contains(server.url)
+                        && getRetryDelayMillis(server) == 0
+                        && random.nextInt(++candidateCount) == 0) {
+                    selected = server;
+                }
+            }
+            if (selected != null) {
+                return selected;
+            }
+            passCount++;
+            // The jitter follows Retry-After, or all refused phones would return at one instant.
+            long limitMillis = Math.min(MAX_BACKOFF_MILLIS, 1000L << Math.min(passCount, 6));
+            delayMillis += (long) (random.nextDouble() * limitMillis);
+            if (delayMillis >= getRemainingMillis()) {
+                return null;
+            }
+            sleepMillis(delayMillis);
+            failedUrls.clear();
+        }
+        return null;
+    }
+
+    long getRetryDelayMillis(Server server) {
+        Long retryTime = retryTimesByUrl.get(server.url);
+        return retryTime == null ? 0 : Math.max(0, retryTime - readClockMillis());
+    }
+
+    void recordRetryAfter(Server server, ServerFailure failure) {
+        if (failure.retryAfterSeconds > 0) {
+            retryTimesByUrl.put(server.url, readClockMillis() + 1000L * failure.retryAfterSeconds);
+        }
+    }
+
+    void recordFailure(Server server, ServerFailure failure, int serverCount)
+            throws RefusedException {
+        failedUrls.add(server.url);
+        if (failure.isPermanent()) {
+            String otherUrl = refusingUrlsByCode.put(failure.code, server.url);
+            if (serverCount == 1 || otherUrl != null && !otherUrl.equals(server.url)) {
+                throw new RefusedException(failure);
+            }
+        }
+    }
+
+    private static long readClockMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private static void sleepMillis(long millis) throws InterruptedIOException {
+        try {
+            Thread.sleep(millis);
+        } catch (InterruptedException error) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the visit's thread was interrupted");
+        }
+    }
+}

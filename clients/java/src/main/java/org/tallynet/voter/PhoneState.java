@@ -1,0 +1,216 @@
+package org.tallynet.voter;
+
+import java.io.Closeable;
+import java.io.File;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.tallynet.voter.Records.Receipt;
+import org.tallynet.voter.Records.Result;
+
+/** What a phone stores. It is locked while it is open. An absent value is null. */
+final class PhoneState implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+
+    private final DurableFile file;
+
+    ServerList serverList;
+    private byte[] serverListStatement;
+    byte[] ticket;
+    boolean isRegistered;
+
+    int lastFinalRound;
+    /** That of lastFinalRound, unless a recovery has replaced the round after it. */
+    HeldResult finalResult;
+    /** Whether the application has yet to receive the labels of finalResult. */
+    boolean hasUndeliveredLabels;
+    /** That of the round after lastFinalRound. */
+    HeldResult decidedResult;
+    boolean isConfirmed;
+
+    /** The vote in the round after lastFinalRound, as a payload without a base. */
+    byte[] votePayload;
+    Task voteTask;
+    byte[] receipt;
+
+    /** Certificates of a receipt and its round's result, until a Participation has arrived. */
+    byte[] uncheckedReceipt;
+    byte[] uncheckedResult;
+
+    /** The payload_digest and the first bytes of an interrupted download. */
+    byte[] downloadDigest;
+    byte[] downloadPrefix;
+
+    /** The certificate of a result that contradicts a held one. */
+    byte[] contradiction;
+    /** The certificates of the last violated receipt. */
+    final List<byte[]> violation = new ArrayList<>();
+
+    private PhoneState(DurableFile file) {
+        this.file = file;
+    }
+
+    static PhoneState open(File directory, byte[] shippedListStatement) throws IOException {
+        PhoneState state = new PhoneState(DurableFile.open(directory, "state"));
+        try {
+            state.setServerList(shippedListStatement);
+            byte[] networkId = state.serverList.networkId;
+            byte[] content = state.file.readContent();
+            if (content != null) {
+                state.decodeFields(new RecordReader(content));
+            }
+            if (!Arrays.equals(networkId, state.serverList.networkId)) {
+                throw new IOException(directory + " belongs to another network than serverList");
+            }
+            return state;
+        } catch (IOException | RuntimeException error) {
+            state.close();
+            throw error;
+        }
+    }
+
+    void setServerList(byte[] statement) throws FormatException {
+        serverList = new ServerList(statement);
+        serverListStatement = statement;
+    }
+
+    /** Returns the held result that {@code result} contradicts, or null. */
+    HeldResult findContradicted(Result result) {
+        for (HeldResult held : new HeldResult[] {finalResult, decidedResult}) {
+            if (held != null && result.contradicts(held.statement)) {
+                return held;
+            }
+        }
+        return null;
+    }
+
+    void addResult(HeldResult result) {
+        int roundNumber = result.statement.roundNumber;
+        if (receipt != null && roundNumber == lastFinalRound + 1) {
+            uncheckedReceipt = receipt;
+            uncheckedResult = result.certificate;
+        }
+        discardOpenRound();
+        if (result.statement.isFinal()) {
+            finalResult = result;
+            lastFinalRound = roundNumber;
+            hasUndeliveredLabels = true;
+        } else {
+            decidedResult = result;
+        }
+    }
+
+    void discardRounds(int firstRound) throws FormatException {
+        if (contradiction != null && decodeResult(contradiction).roundNumber >= firstRound) {
+            contradiction = null;
+        }
+        if (uncheckedResult != null && decodeResult(uncheckedResult).roundNumber >= firstRound) {
+            uncheckedReceipt = uncheckedResult = null;
+        }
+        if (lastFinalRound >= firstRound - 1) {
+            discardOpenRound();
+        }
+        if (lastFinalRound >= firstRound) {
+            lastFinalRound = firstRound - 1;
+            finalResult = null;
+            hasUndeliveredLabels = false;
+        }
+    }
+
+    List<byte[]> copyViolation() {
+        List<byte[]> certificates = new ArrayList<>(violation);
+        certificates.replaceAll(byte[]::clone);
+        return certificates;
+    }
+
+    /** Forgets what belongs to the phone's index, which a new key changes. */
+    void discardVoter() {
+        isRegistered = isConfirmed = false;
+        votePayload = receipt = uncheckedReceipt = uncheckedResult = null;
+        voteTask = null;
+    }
+
+    private void discardOpenRound() {
+        decidedResult = null;
+        isConfirmed = false;
+        votePayload = receipt = downloadDigest = downloadPrefix = null;
+        voteTask = null;
+    }
+
+    static Result decodeResult(byte[] certificate) throws FormatException {
+        return new Result(new Signed(certificate).statement);
+    }
+
+    static Receipt decodeReceipt(byte[] certificate) throws FormatException {
+        return new Receipt(new Signed(certificate).statement);
+    }
+
+    /** Returns once the state is fsynced. */
+    void save() throws IOException {
+        RecordWriter writer = new RecordWriter().writeInteger(FORMAT_VERSION);
+        writer.writeInteger(lastFinalRound);
+        for (boolean flag : new boolean[] {isRegistered, hasUndeliveredLabels, isConfirmed}) {
+            writer.writeByte(flag ? 1 : 0);
+        }
+        for (HeldResult held : new HeldResult[] {finalResult, decidedResult}) {
+            writeOptional(writer, held == null ? null : held.certificate);
+            writeOptional(writer, held == null ? null : held.payload);
+        }
+        writeOptional(writer, serverListStatement, ticket, votePayload);
+        writeOptional(writer, voteTask == null ? null : voteTask.encode());
+        writeOptional(writer, receipt, uncheckedReceipt, uncheckedResult);
+        writeOptional(writer, downloadDigest, downloadPrefix, contradiction);
+        writer.writeByte(violation.size());
+        writeOptional(writer, violation.toArray(new byte[0][]));
+        file.replaceContent(writer.toBytes());
+    }
+
+    private void decodeFields(RecordReader reader) throws FormatException {
+        reader.readInteger("the state's format version", FORMAT_VERSION, FORMAT_VERSION);
+        lastFinalRound = reader.readIndex("lastFinalRound");
+        isRegistered = reader.readFlag();
+        hasUndeliveredLabels = reader.readFlag();
+        isConfirmed = reader.readFlag();
+        finalResult = readHeldResult(reader);
+        decidedResult = readHeldResult(reader);
+        setServerList(readOptional(reader));
+        ticket = readOptional(reader);
+        votePayload = readOptional(reader);
+        byte[] task = readOptional(reader);
+        voteTask = task == null ? null : Task.decode(task);
+        receipt = readOptional(reader);
+        uncheckedReceipt = readOptional(reader);
+        uncheckedResult = readOptional(reader);
+        downloadDigest = readOptional(reader);
+        downloadPrefix = readOptional(reader);
+        contradiction = readOptional(reader);
+        for (int count = reader.readByte(); count > 0; count--) {
+            violation.add(readOptional(reader));
+        }
+    }
+
+    private static HeldResult readHeldResult(RecordReader reader) throws FormatException {
+        byte[] certificate = readOptional(reader);
+        byte[] payload = readOptional(reader);
+        return certificate == null ? null : new HeldResult(certificate, payload);
+    }
+
+    private static void writeOptional(RecordWriter writer, byte[]... values) {
+        for (byte[] value : values) {
+            writer.writeByte(value == null ? 0 : 1);
+            if (value != null) {
+                writer.writeInteger(value.length).writeBytes(value);
+            }
+        }
+    }
+
+    private static byte[] readOptional(RecordReader reader) throws FormatException {
+        return reader.readFlag() ? reader.readBytes(reader.readIndex("a field's size")) : null;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

@@ -1,0 +1,183 @@
+package org.tallynet.voter;
+
+import java.util.Arrays;
+
+/** The records of docs/voter-protocol.md that are only data. Constructors decode. */
+final class Records {
+    static final int VOTE_ID_SIZE = 20;
+
+    private Records() {}
+
+    static byte[] encodeVote(byte[] networkId, int round, int voter, byte[] digest, Task task) {
+        return RecordWriter.beginStatement("TLY1VOTE", networkId)
+                .writeInteger(round)
+                .writeInteger(voter)
+                .writeBytes(digest)
+                .writeBlob(task.encode())
+                .toBytes();
+    }
+
+    static byte[] encodeConfirmation(byte[] networkId, int round, int voter, byte[] decisionHash) {
+        return RecordWriter.beginStatement("TLY1CONF", networkId)
+                .writeInteger(round)
+                .writeInteger(voter)
+                .writeBytes(decisionHash)
+                .toBytes();
+    }
+
+    static boolean isZero(byte[] bytes) {
+        return Arrays.equals(bytes, new byte[bytes.length]);
+    }
+
+    static final class Status {
+        final int lastFinalRound;
+        final int lastDecidedRound;
+        final int attempt;
+        final Task task;
+
+        Status(byte[] bytes) throws FormatException {
+            RecordReader reader = new RecordReader(bytes);
+            lastFinalRound = reader.readIndex("last_final_round");
+            lastDecidedRound = reader.readIndex("last_decided_round");
+            attempt = reader.readPositive("attempt");
+            task = Task.decode(reader.readBlob());
+        }
+    }
+
+    static final class Transfer {
+        final int baseRound;
+        final int size;
+        final byte[] payloadDigest;
+        final int offset;
+
+        Transfer(byte[] bytes) throws FormatException {
+            RecordReader reader = new RecordReader(bytes);
+            baseRound = reader.readIndex("base_round");
+            size = reader.readPositive("size");
+            payloadDigest = reader.readDigest();
+            offset = reader.readIndex("offset");
+        }
+
+        static byte[] encode(int baseRound, int size, byte[] payloadDigest, int offset) {
+            return new RecordWriter()
+                    .writeInteger(baseRound)
+                    .writeInteger(size)
+                    .writeBytes(payloadDigest)
+                    .writeInteger(offset)
+                    .toBytes();
+        }
+    }
+
+    static final class Ticket {
+        final byte[] networkId;
+        final int voter;
+        final byte[] publicKey;
+        final byte[] authorization;
+
+        Ticket(byte[] statement) throws FormatException {
+            RecordReader reader = new RecordReader(statement);
+            reader.readContext("TLY1TCKT");
+            networkId = reader.readDigest();
+            voter = reader.readIndex("voter");
+            publicKey = reader.readKey();
+            authorization = reader.readBlob();
+        }
+    }
+
+    /** The fields that begin each statement of the servers. */
+    abstract static class ServerStatement {
+        final String context;
+        final byte[] networkId;
+        final int listSequence;
+        final int roundNumber;
+
+        ServerStatement(RecordReader reader, String... contexts) throws FormatException {
+            context = reader.readContext(contexts);
+            networkId = reader.readDigest();
+            listSequence = reader.readPositive("list_sequence");
+            roundNumber = reader.readPositive("round_number");
+        }
+    }
+
+    static final class Receipt extends ServerStatement {
+        final int attempt;
+        final int voter;
+        final byte[] voteId;
+
+        Receipt(byte[] statement) throws FormatException {
+            this(new RecordReader(statement));
+        }
+
+        private Receipt(RecordReader reader) throws FormatException {
+            super(reader, "TLY1RCPT");
+            attempt = reader.readPositive("attempt");
+            voter = reader.readIndex("voter");
+            voteId = reader.readBytes(VOTE_ID_SIZE);
+        }
+
+        boolean isViolatedBy(Result result, Participation participation) {
+            boolean hasOtherId =
+                    !isZero(participation.voteId) && !Arrays.equals(participation.voteId, voteId);
+            return attempt == result.attempt && (!participation.isCounted || hasOtherId);
+        }
+    }
+
+    static final class Participation extends ServerStatement {
+        final int voter;
+        final byte[] decisionHash;
+        final boolean isCounted;
+        final byte[] voteId;
+
+        Participation(byte[] statement) throws FormatException {
+            this(new RecordReader(statement));
+        }
+
+        private Participation(RecordReader reader) throws FormatException {
+            super(reader, "TLY1PART");
+            voter = reader.readIndex("voter");
+            decisionHash = reader.readDigest();
+            isCounted = reader.readFlag();
+            voteId = reader.readBytes(VOTE_ID_SIZE);
+        }
+    }
+
+    /** A DecidedResult or a FinalResult. */
+    static final class Result extends ServerStatement {
+        final int attempt;
+        final byte[] decisionHash;
+        final byte[] previousDecisionHash;
+        final byte[] labelsDigest;
+        final byte[] exponentsDigest;
+        final int participantCount;
+        final int registeredCount;
+        final Task task;
+
+        Result(byte[] statement) throws FormatException {
+            this(new RecordReader(statement));
+        }
+
+        private Result(RecordReader reader) throws FormatException {
+            super(reader, "TLY1DCID", "TLY1FINL");
+            attempt = reader.readPositive("attempt");
+            decisionHash = reader.readDigest();
+            previousDecisionHash = reader.readDigest();
+            labelsDigest = reader.readDigest();
+            exponentsDigest = reader.readDigest();
+            participantCount = reader.readIndex("participant_count");
+            registeredCount = reader.readIndex("registered_count");
+            task = Task.decode(reader.readBlob());
+        }
+
+        boolean isFinal() {
+            return context.equals("TLY1FINL");
+        }
+
+        boolean contradicts(Result held) {
+            if (roundNumber == held.roundNumber) {
+                return !Arrays.equals(decisionHash, held.decisionHash);
+            }
+            return roundNumber - 1 == held.roundNumber
+                    && !Arrays.equals(previousDecisionHash, held.decisionHash);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package org.tallynet.voter;
+
+import static org.tallynet.voter.FormatException.require;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.tallynet.voter.Gateways.RoundsReplaced;
+import org.tallynet.voter.Records.Result;
+import org.tallynet.voter.Records.Status;
+import org.tallynet.voter.Records.Transfer;
+import org.tallynet.voter.ServerList.Server;
+
+/** GET /v1/state: verifies and stores the next result. */
+final class ResultDownloader {
+    private final PhoneState state;
+    private final Gateways gateways;
+    private final int backlog;
+
+    /** A {@code backlog} of 0 is no limit. */
+    ResultDownloader(PhoneState state, Gateways gateways, int backlog) {
+        this.state = state;
+        this.gateways = gateways;
+        this.backlog = backlog;
+    }
+
+    /** Stores the answer's result or contradiction, and returns its unsigned status. */
+    Status fetchState(Server server) throws IOException, ServerFailure, RoundsReplaced {
+        Gateways.Answer answer = gateways.sendRequest(server, "state", buildQuery(), null);
+        Status status = new Status(answer.body.getSection(Body.STATUS));
+        if (state.contradiction != null) {
+            return status;
+        }
+        if (answer.body.hasSection(Body.SIGNED)) {
+            acceptResult(gateways.verifyCertificate(answer), answer.body);
+        } else if (state.decidedResult != null
+                || status.lastFinalRound != state.lastFinalRound
+                || status.lastDecidedRound != state.lastFinalRound) {
+            throw new ServerFailure(
+                    "stale", "no result after round " + state.lastFinalRound
+                            + ", with last_decided_round " + status.lastDecidedRound);
+        }
+        return status;
+    }
+
+    private String buildQuery() {
+        String query = "&after=" + state.lastFinalRound;
+        query += state.finalResult == null ? "" : "&base=1";
+        query += state.decidedResult == null ? "" : "&decided=1";
+        query += backlog == 0 ? "" : "&backlog=" + backlog;
+        if (state.downloadDigest != null) {
+            query += "&payload=" + Crypto.formatHex(state.downloadDigest);
+            query += "&offset=" + state.downloadPrefix.length;
+        }
+        return query;
+    }
+
+    private void acceptResult(Signed certificate, Body body) throws IOException, ServerFailure {
+        Result result = new Result(certificate.statement);
+        if (state.findContradicted(result) != null) {
+            state.contradiction = certificate.encoded;
+            state.save();
+            return;
+        }
+        int nextRound = state.lastFinalRound + 1;
+        boolean maySkip = backlog > 0 && result.isFinal();
+        RecordReader.checkRange(
+                "the result's round_number",
+                result.roundNumber, nextRound, maySkip ? Integer.MAX_VALUE : nextRound);
+        boolean isHeld = state.decidedResult != null && result.roundNumber == nextRound;
+        if (isHeld && !result.isFinal()) {
+            return;
+        }
+        byte[] payload;
+        if (isHeld) {
+            payload = state.decidedResult.payload;
+            HeldResult.decodeLabels(result, payload, null);
+        } else {
+            payload = assembleLabels(result, body);
+        }
+        state.addResult(new HeldResult(certificate.encoded, payload));
+        state.save();
+    }
+
+    /** Returns the verified labels as a payload without a base. */
+    private byte[] assembleLabels(Result result, Body body) throws IOException, ServerFailure {
+        Transfer transfer = new Transfer(body.getSection(Body.TRANSFER));
+        int maxSize = PayloadCodec.computeMaxSize(result.task.probeCount);
+        RecordReader.checkRange("the transfer's size", transfer.size, 1, maxSize);
+        int[] base = getBase(result, transfer.baseRound);
+        RecordWriter assembly = new RecordWriter();
+        if (transfer.offset > 0) {
+            require(
+                    Arrays.equals(transfer.payloadDigest, state.downloadDigest)
+                            && transfer.offset == state.downloadPrefix.length,
+                    "the transfer's offset " + transfer.offset + " was not requested");
+            assembly.writeBytes(state.downloadPrefix);
+        }
+        byte[] payload = assembly.writeBytes(body.getSection(Body.PAYLOAD)).toBytes();
+        if (payload.length < transfer.size) {
+            state.downloadDigest = transfer.payloadDigest;
+            state.downloadPrefix = payload;
+            state.save();
+            throw new ServerFailure(
+                    "interrupted", payload.length + " of " + transfer.size + " bytes have arrived");
+        }
+        try {
+            require(
+                    Arrays.equals(Crypto.computeHash(payload), transfer.payloadDigest),
+                    "the payload does not match payload_digest");
+            PayloadCodec.Content labels = HeldResult.decodeLabels(result, payload, base);
+            return base == null ? payload : PayloadCodec.encodePayload(result.task, labels, null);
+        } catch (FormatException error) {
+            if (state.downloadDigest != null) {
+                state.downloadDigest = state.downloadPrefix = null;
+                state.save();
+            }
+            throw error;
+        }
+    }
+
+    private int[] getBase(Result result, int baseRound) throws FormatException {
+        if (baseRound == 0) {
+            return null;
+        }
+        require(
+                state.finalResult != null
+                        && baseRound == state.lastFinalRound
+                        && result.task.equals(state.finalResult.statement.task),
+                "the phone has no labels of base_round " + baseRound);
+        return state.finalResult.decodeLabels().vector;
+    }
+}

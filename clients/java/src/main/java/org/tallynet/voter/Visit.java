@@ -1,0 +1,165 @@
+package org.tallynet.voter;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.logging.Logger;
+import org.tallynet.voter.Gateways.RoundsReplaced;
+import org.tallynet.voter.Records.Status;
+import org.tallynet.voter.ServerList.Server;
+
+/** The steps of a visit. After a failure they begin again, at another server. */
+final class Visit {
+    private static final Logger LOGGER = Logger.getLogger("org.tallynet.voter");
+
+    private final PhoneState state;
+    private final Application application;
+    private final Failover failover;
+    private final Task task;
+    private final SigningKey key;
+    private final int voter;
+    private final Gateways gateways;
+    private final ResultDownloader downloader;
+    private final VoteUploader uploader;
+    private final Confirmer confirmer;
+
+    Visit(Phone phone, PhoneState state, Application application, Failover failover)
+            throws FormatException {
+        this.state = state;
+        this.application = application;
+        this.failover = failover;
+        task = phone.task;
+        key = phone.key;
+        voter = new Records.Ticket(state.ticket).voter;
+        gateways = new Gateways(state, phone.shippedList, application, failover);
+        downloader = new ResultDownloader(state, gateways, phone.backlog);
+        uploader = new VoteUploader(state, gateways, key, voter);
+        confirmer = new Confirmer(state, gateways, application, key, voter);
+    }
+
+    static void logFailure(Server server, Exception failure) {
+        LOGGER.info(server.url + ": " + failure.getMessage());
+    }
+
+    Outcome runSteps() throws IOException {
+        deliverLabels();
+        Server server;
+        while ((server = failover.selectServer(gateways.listServers())) != null) {
+            ServerFailure failure;
+            try {
+                return visitServer(server);
+            } catch (RoundsReplaced restart) {
+                continue;
+            } catch (FormatException error) {
+                failure = new ServerFailure("invalid_answer", error.getMessage());
+            } catch (ServerFailure error) {
+                failure = error;
+            }
+            logFailure(server, failure);
+            failover.recordFailure(server, failure, gateways.listServers().size());
+        }
+        return state.contradiction == null ? Outcome.TIMED_OUT : Outcome.FORKED;
+    }
+
+    private Outcome visitServer(Server server) throws IOException, ServerFailure, RoundsReplaced {
+        boolean isEnrolling = !state.isRegistered && !sendTicket(server);
+        try {
+            Status status = fetchResults(server);
+            if (state.contradiction != null) {
+                return reportContradiction();
+            }
+            if (state.decidedResult == null) {
+                checkFinalReceipt(server);
+                return submitVote(server, status);
+            }
+            if (!state.isConfirmed) {
+                confirmer.confirmResult(server, state.decidedResult.certificate);
+            }
+            return Outcome.CONFIRMED;
+        } catch (ServerFailure failure) {
+            if (failure.code.equals("not_registered") && (isEnrolling || !sendTicket(server))) {
+                return Outcome.ENROLLING;
+            }
+            throw failure;
+        }
+    }
+
+    /** Returns whether the phone is registered. */
+    private boolean sendTicket(Server server) throws IOException, ServerFailure, RoundsReplaced {
+        byte[] signed = Signed.signStatement(state.ticket, voter, key);
+        byte[] request = new RecordWriter().writeSection(Body.SIGNED, signed).toBytes();
+        boolean isRegistered =
+                gateways.sendRequest(server, "enrollment", "", request).status == 200;
+        if (isRegistered && !state.isRegistered) {
+            state.isRegistered = true;
+            state.save();
+        }
+        return isRegistered;
+    }
+
+    private Status fetchResults(Server server) throws IOException, ServerFailure, RoundsReplaced {
+        while (true) {
+            Status status = downloader.fetchState(server);
+            deliverLabels();
+            if (state.contradiction != null
+                    || state.decidedResult != null
+                    || status.lastDecidedRound <= state.lastFinalRound) {
+                return status;
+            }
+        }
+    }
+
+    private void deliverLabels() throws IOException {
+        if (state.hasUndeliveredLabels) {
+            HeldResult held = state.finalResult;
+            application.acceptLabels(new Labels(held.statement, held.decodeLabels()));
+            state.hasUndeliveredLabels = false;
+            state.save();
+        }
+    }
+
+    private Outcome reportContradiction() throws IOException, RoundsReplaced {
+        Records.Result other = PhoneState.decodeResult(state.contradiction);
+        byte[] own = state.findContradicted(other).certificate;
+        application.reportViolation(
+                "a result of round " + other.roundNumber + " contradicts the stored one",
+                Arrays.asList(own.clone(), state.contradiction.clone()));
+        confirmer.sendEvidence(own);
+        return Outcome.FORKED;
+    }
+
+    /** A failure must not keep the phone from voting, so it leaves the check to the next visit. */
+    private void checkFinalReceipt(Server server) throws IOException, RoundsReplaced {
+        try {
+            if (state.uncheckedResult != null) {
+                confirmer.confirmResult(server, state.uncheckedResult);
+            }
+        } catch (ServerFailure | FormatException failure) {
+            logFailure(server, failure);
+        }
+    }
+
+    private Outcome submitVote(Server server, Status status)
+            throws IOException, ServerFailure, RoundsReplaced {
+        boolean isRetry = state.votePayload != null;
+        if (!isRetry) {
+            if (!status.task.equals(task)) {
+                throw new ServerFailure(
+                        "wrong_task", "the round has " + status.task + "; expected " + task);
+            }
+            int[] vector = application.computeVote(state.lastFinalRound + 1);
+            if (vector == null) {
+                return Outcome.NOT_VOTED;
+            }
+            task.checkVector(vector);
+            state.votePayload =
+                    PayloadCodec.encodePayload(task, new PayloadCodec.Content(vector, null), null);
+            state.voteTask = task;
+            state.save();
+        }
+        if (state.receipt == null
+                || PhoneState.decodeReceipt(state.receipt).attempt < status.attempt) {
+            uploader.sendVote(server, isRetry);
+        }
+        return uploader.isReceiptForStoredVote() ? Outcome.VOTED : Outcome.VOTED_EARLIER;
+    }
+}

@@ -1,0 +1,110 @@
+package org.tallynet.voter;
+
+import static org.tallynet.voter.FormatException.require;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.tallynet.voter.Gateways.RoundsReplaced;
+import org.tallynet.voter.Records.Receipt;
+import org.tallynet.voter.Records.Transfer;
+import org.tallynet.voter.ServerList.Server;
+
+/** PUT /v1/vote: sends the stored vote, and verifies and stores its receipt. */
+final class VoteUploader {
+    private static final int FIRST_PART_SIZE = 256 * 1024;
+    private static final int RETRY_PART_SIZE = 16 * 1024;
+    // A server allows a phone a burst of 32 signed requests.
+    private static final int MAX_PART_COUNT = 24;
+
+    private final PhoneState state;
+    private final Gateways gateways;
+    private final SigningKey key;
+    private final int voter;
+
+    VoteUploader(PhoneState state, Gateways gateways, SigningKey key, int voter) {
+        this.state = state;
+        this.gateways = gateways;
+        this.key = key;
+        this.voter = voter;
+    }
+
+    /** With {@code isRetry}, it asks for the server's offset, and sends smaller parts. */
+    void sendVote(Server server, boolean isRetry)
+            throws IOException, ServerFailure, RoundsReplaced {
+        PayloadCodec.Content vote = decodeVote();
+        byte[] statement =
+                Records.encodeVote(
+                        state.serverList.networkId, state.lastFinalRound + 1, voter,
+                        Crypto.computeVectorDigest(vote.vector), state.voteTask);
+        byte[] signed = Signed.signStatement(statement, voter, key);
+        HeldResult base = state.finalResult;
+        if (base != null && base.statement.task.equals(state.voteTask)) {
+            byte[] difference =
+                    PayloadCodec.encodePayload(state.voteTask, vote, base.decodeLabels().vector);
+            try {
+                if (difference.length < state.votePayload.length) {
+                    sendPayload(server, signed, state.lastFinalRound, difference, isRetry);
+                    return;
+                }
+            } catch (ServerFailure failure) {
+                if (!failure.code.equals("unknown_base")) {
+                    throw failure;
+                }
+            }
+        }
+        sendPayload(server, signed, 0, state.votePayload, isRetry);
+    }
+
+    boolean isReceiptForStoredVote() throws FormatException {
+        byte[] digest = Crypto.computeVectorDigest(decodeVote().vector);
+        byte[] voteId = Arrays.copyOf(digest, Records.VOTE_ID_SIZE);
+        return Arrays.equals(voteId, PhoneState.decodeReceipt(state.receipt).voteId);
+    }
+
+    private PayloadCodec.Content decodeVote() throws FormatException {
+        return PayloadCodec.decodePayload(state.voteTask, state.votePayload, null, false);
+    }
+
+    private void sendPayload(
+            Server server, byte[] signed, int baseRound, byte[] payload, boolean isRetry)
+            throws IOException, ServerFailure, RoundsReplaced {
+        byte[] digest = Crypto.computeHash(payload);
+        int partSize = isRetry ? RETRY_PART_SIZE : FIRST_PART_SIZE;
+        partSize = Math.max(partSize, payload.length / MAX_PART_COUNT + 1);
+        boolean isOffsetQuery = isRetry && payload.length > partSize;
+        for (int offset = 0; ; isOffsetQuery = false) {
+            int end = isOffsetQuery ? 0 : Math.min(payload.length, offset + partSize);
+            byte[] request =
+                    new RecordWriter()
+                            .writeSection(Body.SIGNED, signed)
+                            .writeSection(
+                                    Body.TRANSFER,
+                                    Transfer.encode(baseRound, payload.length, digest, offset))
+                            .writeSection(Body.PAYLOAD, Arrays.copyOfRange(payload, offset, end))
+                            .toBytes();
+            Gateways.Answer answer = gateways.sendRequest(server, "vote", "", request);
+            if (answer.status == 200) {
+                acceptReceipt(gateways.verifyCertificate(answer));
+                return;
+            }
+            // Each part must advance the offset, or one server could keep the phone uploading.
+            int nextOffset = new Transfer(answer.body.getSection(Body.TRANSFER)).offset;
+            int minimum = isOffsetQuery ? 0 : offset == 0 ? 1 : end;
+            offset = RecordReader.checkRange("offset", nextOffset, minimum, payload.length - 1);
+        }
+    }
+
+    private void acceptReceipt(Signed certificate) throws IOException {
+        Receipt receipt = new Receipt(certificate.statement);
+        require(
+                receipt.roundNumber == state.lastFinalRound + 1 && receipt.voter == voter,
+                "the receipt is for voter " + receipt.voter + " in round " + receipt.roundNumber);
+        require(
+                state.receipt == null
+                        || receipt.attempt >= PhoneState.decodeReceipt(state.receipt).attempt,
+                "the receipt's attempt " + receipt.attempt + " precedes that of the stored one");
+        state.receipt = certificate.encoded;
+        state.isRegistered = true;
+        state.save();
+    }
+}
