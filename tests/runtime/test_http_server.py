@@ -14,6 +14,7 @@ from tallynet.runtime.api.exchange import Response
 from tallynet.runtime.api.npz import NpzEncoder
 from tallynet.runtime.api.server import API_HOST, serve_http
 from tallynet.tally.histogram import count_votes
+from tallynet.tally.paged_tally import PagedTally
 from tests.runtime.support import run_async
 
 BODY_BYTES = 24 * 2**20  # above the kernel's socket buffers
@@ -104,7 +105,7 @@ async def test_stalled_readers_hold_a_bounded_sum_of_bodies(path, expected_count
 
 @run_async
 async def test_only_equal_tally_requests_share_a_body():
-    encoder, tally = NpzEncoder(3), count_votes(np.zeros((1, 2**16), int), 0)
+    encoder, tally = NpzEncoder(3), PagedTally((count_votes(np.zeros((1, 2**16), int), 0),))
     wait = connection.ConnectionGroup().wait_for_capacity
     bodies = await asyncio.gather(*(encoder.encode_tally(key, wait, tally) for key in "aab"))
     assert bodies[0] is bodies[1] is not bodies[2]
@@ -117,7 +118,10 @@ async def test_tally_waits_for_an_earlier_reader_unless_that_stalls(
 ):
     monkeypatch.setattr(connection, "MAX_TRANSFER_BYTES", BODY_BYTES)
     monkeypatch.setattr(connection, "STALL_TIMEOUT_SECONDS", stall_timeout)
-    encoder, tally = NpzEncoder(3), count_votes(np.zeros((1, BODY_BYTES // 8), int), 0)
+    encoder, tally = (
+        NpzEncoder(3),
+        PagedTally((count_votes(np.zeros((1, BODY_BYTES // 8), int), 0),)),
+    )
 
     async def get_tally(request):
         if request.method == "PUT":

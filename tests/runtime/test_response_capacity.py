@@ -21,7 +21,7 @@ async def wait_for_capacity(_, byte_count):
         await asyncio.sleep(0.05)
 
 def encode_tally(self, key, wait, tally, original=npz.NpzEncoder.encode_tally):
-    weakref.finalize(tally.classes, print, "tally freed", file=sys.stderr)
+    weakref.finalize(tally.pages[0].classes, print, "tally freed", file=sys.stderr)
     return original(self, key, wait, tally)
 
 connection.ConnectionGroup.wait_for_capacity = wait_for_capacity

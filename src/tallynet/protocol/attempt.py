@@ -99,6 +99,7 @@ from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForw
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
 from tallynet.protocol.services.routing.router import Router
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.voter_leases import VoterLeases
 
@@ -118,6 +119,7 @@ class Attempt:
         finality: Finality,
         labels: LabelStore,
         height_states: HeightStates,
+        folds: FoldDriver,
         bases: UploadBases,
         leases: VoterLeases,
         get_measured_uplink: Callable[[], int],
@@ -253,6 +255,7 @@ class Attempt:
             router,
             PendingChanges(environment, history),
             ReturnedServers(environment, history),
+            folds,
             compute_tally_timeout(environment.identity.timing, history),
         )
         self._carry_confirmations = CarryConfirmations(

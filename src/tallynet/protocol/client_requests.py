@@ -50,8 +50,8 @@ from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.accuracy import FleetAccuracy, decode_accuracy
-from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
+from tallynet.tally.paged_tally import PagedTally
 
 
 @dataclass(frozen=True)
@@ -199,14 +199,10 @@ class ClientRequests:
         stop: int,
         now: float,
         permission: TallyPermission | None = None,
-    ) -> Tally | None:
+    ) -> PagedTally | None:
         """Return rows of a final, retained round, or None while they are being computed."""
         self._clock.advance_time(now)
-        decision, final = self._history.get_final(round_number)
-        height_state = self._height_states.get_state(decision.height)
-        if height_state is None:
-            return None
-        return height_state.runner.read_rows(start, stop, final.tally_digest, permission)
+        return self._height_states.read_rows(round_number, start, stop, permission)
 
     def read_decision(self, height: int) -> bytes | None:
         is_decided = height < self._history.height  # a later row may be of another chain

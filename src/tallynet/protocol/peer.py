@@ -87,6 +87,7 @@ from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForwarder
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.voter_leases import VoterLeases
 from tallynet.tally.labels import Labels
@@ -178,6 +179,7 @@ class Peer:
             self._blobs,
             is_tally_lost,
         )
+        self._folds = FoldDriver(environment, history, self._height_states, self._blobs)
         self._authorizer = Authorizer(
             genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
         )
@@ -610,6 +612,7 @@ class Peer:
         self._detector.handle_new_height()
         self._tunnels.handle_new_height()
         self._blobs.gate.handle_decision()
+        self._folds.handle_new_height()
         self._heartbeats.handle_new_height()
         self._leases.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
@@ -661,6 +664,7 @@ class Peer:
             self._finality,
             self._labels,
             states,
+            self._folds,
             self._bases,
             self._leases,
             self._meter.get_measured_uplink,

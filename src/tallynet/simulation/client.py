@@ -170,5 +170,5 @@ class Client:
             permission = sign_change(permission, OPERATOR_PRIVATE_KEY, genesis_digest)
         tally = peer.requests.read_tally(round_number, probes.start, probes.stop, now, permission)
         if tally is not None:
-            self._promises.check_tally(process, round_number, probes, tally)
+            self._promises.check_tally(process, round_number, probes, tally.join_pages())
         return tally is not None

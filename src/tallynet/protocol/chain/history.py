@@ -195,6 +195,15 @@ class History:
         ledger = self.get_ledger(round_number)
         return None if ledger.batches else ledger.sum
 
+    def list_unstored_rounds(self) -> list[int]:
+        """Return the retained final rounds whose tally is not a recorded sum."""
+        return [
+            number
+            for number in range(self.first_retained_round, self.last_final_round + 1)
+            if self._sum_heights.get(number, 0) <= self.get_last_height(number)
+            and self.get_ledger(number).batches
+        ]
+
     def find_batch(self, round_number: int, voter: int) -> Batch | None:
         """Return the batch that has listed `voter`, also if it is in the sum. None if unlisted."""
         ledger = self.get_ledger(round_number)

@@ -54,6 +54,7 @@ class Mark(enum.Enum):
     ABORTED_FOR_LOST_LABELS = enum.auto()
     CHECKPOINT_FOR_MEMBERSHIP = enum.auto()
     CHECKPOINT_FOR_RENEWAL = enum.auto()
+    CHECKPOINT_FOR_SUM = enum.auto()
     CHECKPOINT_ADOPTED = enum.auto()
     UPLINK_CORRECTED = enum.auto()
     REMOVAL_REFUSED = enum.auto()

@@ -17,6 +17,8 @@ _ASCENDING_SEQUENCES = (
     ("batch_interval", "receipt_timeout", "transfer_timeout"),
     # A lasting loss is reported again before the last report expires.
     ("retry_delay", "loss_report_lifetime"),
+    # A sum is recorded before a backup stores it again.
+    ("recording_delay", "fold_timeout"),
     # An abort follows several polls.
     ("poll_interval", "cell_abort_timeout", "abort_timeout"),
 )
@@ -64,6 +66,10 @@ class Timing:
     carry_timeout_seconds: float = 60.0
     # How long a round below its quorum delays a membership change.
     membership_delay_seconds: float = 60.0
+    # How long the stored sum of a final round waits for a decision before it causes a checkpoint.
+    recording_delay_seconds: float = 30.0
+    # After this long, a fold yields to those of other rounds, and the next proposer checks on it.
+    fold_timeout_seconds: float = 60.0
     # How long a backup is addressed as the leader before it leads beside a reachable predecessor.
     takeover_delay_seconds: float = 15.0
     # A peer whose write takes longer falls silent, so that others route around it.

@@ -10,7 +10,7 @@ import numpy as np
 
 from tallynet.runtime.api.connection import MAX_SMALL_BODY_BYTES
 from tallynet.runtime.tasks import run_in_thread
-from tallynet.tally.histogram import Tally
+from tallynet.tally.paged_tally import PagedTally
 
 _MAX_OVERHEAD_BYTES = 4_096  # of the archive and its arrays' headers
 
@@ -27,7 +27,7 @@ class NpzEncoder:
         self,
         key: Hashable,
         wait_for_capacity: Callable[[int], Awaitable[None]],
-        tally: Tally | None = None,
+        tally: PagedTally | None = None,
     ) -> memoryview:
         """Return `tally` as a CSR matrix, or a matrix with no rows for None."""
         byte_count = estimate_body_bytes(tally)
@@ -43,13 +43,14 @@ class NpzEncoder:
         return body
 
 
-def estimate_body_bytes(tally: Tally | None = None) -> int:
-    arrays = () if tally is None else (tally.row_offsets, tally.classes, tally.counts)
+def estimate_body_bytes(tally: PagedTally | None = None) -> int:
+    pages = () if tally is None else tally.pages
+    arrays = (array for page in pages for array in (page.row_offsets, page.classes, page.counts))
     return _MAX_OVERHEAD_BYTES + sum(array.nbytes for array in arrays)
 
 
-def _encode_npz(class_count: int, tally: Tally | None) -> memoryview:
-    no_entries = np.zeros(0, np.int32)
+def _encode_npz(class_count: int, paged: PagedTally | None) -> memoryview:
+    tally, no_entries = None if paged is None else paged.join_pages(), np.zeros(0, np.int32)
     row_offsets = np.zeros(1, np.int64) if tally is None else tally.row_offsets
     output = io.BytesIO()
     np.savez(

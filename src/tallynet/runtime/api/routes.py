@@ -36,8 +36,8 @@ from tallynet.runtime.api.remedies import REMEDIES, append_fault, explain_status
 from tallynet.runtime.api.router import Route
 from tallynet.runtime.driver import Driver
 from tallynet.runtime.tasks import run_in_thread
-from tallynet.tally.histogram import Tally
 from tallynet.tally.labels import Labels
+from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.vector import (
     ClassRangeError,
     VectorLengthError,
@@ -196,7 +196,7 @@ class Routes:
         await self._wait_until_final(0, timeout_seconds)  # until then, its keys may be out of date
         self._check_permission(round_number, permission_text := request.query.get("permission"))
 
-        def read_tallies() -> list[Tally] | None:
+        def read_tallies() -> list[PagedTally] | None:
             permission = self._check_permission(round_number, permission_text)  # keys can rotate
             if not self._requests.is_retained(round_number):
                 retention = f"only the last {self._settings.retained_round_count} are retained"
@@ -208,7 +208,7 @@ class Routes:
             )
             return None if tally is None else [tally]
 
-        async def fetch_tallies(fetch_deadline: float) -> list[Tally]:
+        async def fetch_tallies(fetch_deadline: float) -> list[PagedTally]:
             tallies = await self._fetch_final_result(
                 round_number,
                 fetch_deadline - time.monotonic(),
@@ -230,7 +230,7 @@ class Routes:
         self,
         request: Request,
         key: Hashable,
-        fetch_tallies: Callable[[float], Awaitable[list[Tally]]],
+        fetch_tallies: Callable[[float], Awaitable[list[PagedTally]]],
         deadline: float,
     ) -> memoryview:
         """A wait for capacity does not hold the encoder's lock, and a long one holds no tally."""

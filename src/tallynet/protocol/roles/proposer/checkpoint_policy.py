@@ -13,6 +13,7 @@ from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.pending_changes import PendingChanges
 from tallynet.protocol.services.membership.removal_policy import FleetState
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 
 # Later heights wait for a round that is ending: a peer may keep losing its disk.
 MAX_EARLY_RENEWAL_HEIGHT_COUNT = 2
@@ -27,6 +28,7 @@ class CheckpointPolicy:
         changes: PendingChanges,
         prover: FreshnessProver,
         returned: ReturnedServers,
+        folds: FoldDriver,
         polls: StablePolls,
     ) -> None:
         self._clock = environment.clock
@@ -37,6 +39,7 @@ class CheckpointPolicy:
         self._changes = changes
         self._prover = prover
         self._returned = returned
+        self._folds = folds
         self._polls = polls
         self._awaits_carry_over = False
 
@@ -46,6 +49,7 @@ class CheckpointPolicy:
             bool(self._changes)
             or self._prover.has_untolerated_peers
             or self._returned.is_renewal_due
+            or self._folds.is_recording_due
             or self._supervisor.is_checkpointing
         )
 
@@ -66,6 +70,8 @@ class CheckpointPolicy:
             return None
         if self._returned.is_renewal_due or supervisor.losses.find_proven_loss(is_final=True)[1]:
             return Mark.CHECKPOINT_FOR_RENEWAL
+        if self._folds.is_recording_due and not self._check_carry_over(fleet):
+            return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None

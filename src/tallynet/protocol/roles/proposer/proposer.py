@@ -52,6 +52,7 @@ from tallynet.protocol.services.membership.removal_policy import FleetState, col
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.routing.router import Router
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightState
 
 # Fewer of the registered peers leave or return in every round of a live fleet.
@@ -71,6 +72,7 @@ class Proposer:
         router: Router,
         changes: PendingChanges,
         returned: ReturnedServers,
+        folds: FoldDriver,
         tally_timeout_seconds: float,
     ) -> None:
         self._clock = environment.clock
@@ -87,13 +89,14 @@ class Proposer:
         self._child_level = router.top_level - 1
         self._changes = changes
         self._returned = returned
+        self._folds = folds
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
         self._polls = polls = StablePolls(self._clock)
         self._aborts = AbortPolicy(environment, self._epoch, self.supervisor, self._prover, polls)
         self._checkpoints = CheckpointPolicy(
-            environment, self._epoch, self.supervisor, changes, self._prover, returned, polls
+            environment, self._epoch, self.supervisor, changes, self._prover, returned, folds, polls
         )
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
@@ -155,7 +158,9 @@ class Proposer:
             if is_idle and self._clock.check_deadline(self._ballots.start_time):
                 self._start_poll()
             return
-        has_work = self._prover.has_work or self._changes or self._returned.peers
+        has_work = (
+            self._prover.has_work or self._changes or self._returned.peers or self._folds.has_work
+        )
         if not (self.supervisor.is_voting or has_work or self.supervisor.losses.has_reports):
             return
         self._clock.schedule_tick()
@@ -164,6 +169,7 @@ class Proposer:
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
+        self._folds.check_timeouts()
         self._renew_ballot()
         self._ballots.extend_backoff(self._acceptor.state.promised)
         leader = self._leader
@@ -386,6 +392,10 @@ class Proposer:
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
             is_rebalance_requested=isinstance(outcome, Checkpoint),
             leaving=plan.leaving,
+            # A server that leaves with this decision may be one of the keepers.
+            stored=()
+            if collect_indices(plan.applied) & epoch.registry.servers
+            else self._folds.list_sums(),
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,

@@ -7,7 +7,7 @@ from random import Random
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import Epoch, History
-from tallynet.protocol.chain.tally_plan import count_batches, find_tally_plan
+from tallynet.protocol.chain.tally_plan import TallyPlan, count_batches, find_tally_plan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.environment import Environment
@@ -29,6 +29,7 @@ from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.records.manifest import Manifest
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
@@ -123,8 +124,8 @@ class HeightStates:
         )
 
     def get_store(self, height: int) -> VoteStore:
-        history = self._history
-        self._expiries[height] = self._clock.now + self._timing.demand_lease_seconds
+        history, expiry = self._history, self._clock.now + self._timing.demand_lease_seconds
+        self._expiries[height] = max(expiry, self._expiries.get(height, expiry))
         if height not in self._stores:
             self._unload_finished_heights()
             epoch = history.load_epoch(height)
@@ -162,21 +163,44 @@ class HeightStates:
         Repeat the call in each check until it returns their manifest. An abort or a `Final` voids
         the fold of an open round, as does a recorded sum that covers it: it then returns None.
         """
-        epoch = self.get_store(height).epoch
-        plan = find_tally_plan(self._history, epoch, None)
-        if plan is None or plan.ledger is None or not plan.needs_fold:
+        if (plan := self._find_fold_plan(height)) is None or plan.ledger is None:
             return None
         runner = self._get_runner(height, None)
         if runner is None or (output := runner.demand_fold()) is None:
             return None
         ledger, digest = plan.ledger, output.digest
         if isinstance(outcome := self._history.get_decision(height).outcome, Final):
-            ledger, digest = self._history.get_ledger(epoch.round_number), outcome.tally_digest
+            ledger, digest = self._history.get_ledger(ledger.round_number), outcome.tally_digest
         if (output.voter_count, output.digest) != (len(ledger.voters), digest):
             self._environment.outbox.count_mark(Mark.TALLY_DIGEST_MISMATCH)
             return None
         identity = (ledger.round_number, ledger.attempt, count_batches(ledger))
         return Manifest(*identity, output.voter_count, ledger.checksum, output.parts)
+
+    def needs_fold(self, height: int) -> bool:
+        return self._find_fold_plan(height) is not None
+
+    def read_rows(
+        self, round_number: int, start: int, stop: int, permission: TallyPermission | None
+    ) -> PagedTally | None:
+        """Return rows of a final round's tally, or demand them and return None.
+
+        Without a recorded sum, or if none of its keepers answers, the votes are counted again.
+        """
+        ledger = self._history.get_ledger(round_number)
+        if ledger.sum is not None and not ledger.batches:
+            tally = self.stored_sums.demand_rows(ledger.sum, start, stop, permission)
+            if isinstance(tally, PagedTally):
+                return tally
+            if tally.silent_sources is None:
+                return None
+        decision, final = self._history.get_final(round_number)
+        runner = self._get_runner(decision.height, None)
+        return (
+            None
+            if runner is None
+            else runner.read_rows(start, stop, final.tally_digest, permission)
+        )
 
     def load_stored_ids(self, height: int) -> dict[int, list[VoteId]]:
         """Return the ids of the votes with a fragment at an aborted `height`, by voter.
@@ -210,6 +234,9 @@ class HeightStates:
 
     def end_height(self, decision: Decision) -> None:
         """Keep what this peer has counted, which a sum or a fold needs next, and nothing else."""
+        for state in self._height_states.values():
+            for runner in state.runners.values():
+                runner.handle_new_height()
         height, outcome = decision.height, decision.outcome
         store, counts = self._stores.get(height), self._counts.get(height)
         is_released = isinstance(outcome, Abort) and outcome.batch is None
@@ -221,6 +248,8 @@ class HeightStates:
         counts.end_height()
         self._counts[height] = counts
         self._add_store(store.epoch, store.fragment_store)
+        if isinstance(outcome, Final):  # reads need it until a decision records the stored sum
+            self._expiries[height] += self._timing.fold_timeout_seconds
 
     def handle_message(self, sender: int, message: TallyMessage) -> None:
         height = message.subject_height
@@ -255,6 +284,10 @@ class HeightStates:
                 for runner in list(height_state.runners.values()):
                     runner.check_timeouts()
                 height_state.reconstruction.check_timeouts()
+
+    def _find_fold_plan(self, height: int) -> TallyPlan | None:
+        plan = find_tally_plan(self._history, self.get_store(height).epoch, None)
+        return plan if plan is not None and plan.needs_fold else None
 
     def _add_store(self, epoch: Epoch, fragments: FragmentStore) -> None:
         self._expiries[epoch.height] = self._clock.now + self._timing.demand_lease_seconds

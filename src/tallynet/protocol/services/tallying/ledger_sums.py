@@ -14,6 +14,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.tally_plan import count_batches
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.ledger import Ledger
@@ -61,6 +62,7 @@ class LedgerSums:
         stored_sums: StoredSums,
     ) -> None:
         self._clock = environment.clock
+        self._outbox = environment.outbox
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._history = history
@@ -71,7 +73,7 @@ class LedgerSums:
         self._height = 0  # of the next two fields
         self._own_keys: set[_Key] = set()  # the parts of which this peer is the first executor
         self._unfinished_keys: list[_Key] = []  # those of them that lack a batch
-        self._cleanup_time = -math.inf
+        self._cleanup_time = self._report_time = -math.inf
 
     def demand_tally(
         self, ledger: Ledger, start: int, stop: int, unreachable: PeerSet
@@ -90,6 +92,8 @@ class LedgerSums:
             if newest.sum is not None and base < newest.summed_batch_count:
                 tally = self._stored_sums.demand_rows(newest.sum, start, stop)
                 batch_count, addends = newest.summed_batch_count, []
+                if isinstance(tally, PendingTally) and not newest.is_final:
+                    self._report_loss(tally.silent_sources)
             else:
                 batch = newest.batches[base - newest.summed_batch_count]
                 tally = self._demand_batch(batch, start, stop, unreachable)
@@ -114,6 +118,15 @@ class LedgerSums:
         if self._sums and self._clock.now >= self._cleanup_time:
             self._cleanup_time = self._clock.now + self._timing.retry_delay_seconds
             self._discard_expired_sums(count_batches(ledger))
+
+    def _report_loss(self, silent_sources: PeerSet | None) -> None:
+        """Tell the proposer if the search for a blob of the open round's sum has failed."""
+        epoch, now = self._history.epoch, self._clock.now
+        cell = epoch.layout.get_cell(self._index)
+        if silent_sources is not None and cell is not None and now >= self._report_time:
+            self._report_time = now + self._timing.retry_delay_seconds
+            report = InputLost(epoch.height, 0, cell.index, None, silent_sources, is_sum=True)
+            self._outbox.send_message(self._index, report)
 
     def _list_own_keys(self) -> list[_Key]:
         epoch = self._history.epoch

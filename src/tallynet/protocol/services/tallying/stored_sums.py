@@ -9,6 +9,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.manifest import Manifest, TallyPart, decode_part, encode_part
+from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkGroupFactory
 from tallynet.tally.histogram import Tally
@@ -24,7 +25,9 @@ class BlobStore(Protocol):
     def store_blob(self, round_number: int, data: bytes) -> bool:
         """Return whether enough keepers have fsynced it."""
 
-    def fetch_blob(self, round_number: int, blob_hash: bytes) -> bytes | None: ...
+    def fetch_blob(
+        self, round_number: int, blob_hash: bytes, permission: TallyPermission | None
+    ) -> bytes | None: ...
 
     def get_silent_sources(self, round_number: int, blob_hash: bytes) -> PeerSet | None:
         """Return the keepers that have not answered, if a fetch has failed."""
@@ -55,6 +58,7 @@ class _OpenSum:
     read_expiries: dict[tuple[int, int], float]  # by start and stop row
     tallies: dict[TallyPart, Tally | None]  # None while it is being decoded
     manifest: Manifest | None = None
+    permission: TallyPermission | None = None  # of the last read that had one
 
 
 class StoredSums:
@@ -71,11 +75,14 @@ class StoredSums:
         self._create_work_group = create_work_group
         self._sums: dict[Sum, _OpenSum] = {}
 
-    def demand_rows(self, stored: Sum, start: int, stop: int) -> PagedTally | PendingTally:
+    def demand_rows(
+        self, stored: Sum, start: int, stop: int, permission: TallyPermission | None = None
+    ) -> PagedTally | PendingTally:
         """Return the rows `start` to `stop` - 1. Until then, repeat the call on each progress."""
         if (state := self._sums.get(stored)) is None:
             state = _OpenSum(self._create_work_group(stored.round_number), {}, {})
             self._sums[stored] = state
+        state.permission = permission or state.permission
         result = self._load_rows(stored, state, start, stop)
         is_pending, timing = isinstance(result, PendingTally), self._timing
         # A finished read is kept briefly, for the equal ones that have waited with it.
@@ -104,7 +111,9 @@ class StoredSums:
     ) -> PagedTally | PendingTally:
         blobs, round_number = self._blobs, stored.round_number
         if state.manifest is None:
-            if (encoded := blobs.fetch_blob(round_number, stored.manifest_hash)) is None:
+            if (
+                encoded := blobs.fetch_blob(round_number, stored.manifest_hash, state.permission)
+            ) is None:
                 return PendingTally(blobs.get_silent_sources(round_number, stored.manifest_hash))
             state.manifest = decode_value(encoded, Manifest)
         parts, silent_sources = state.manifest.select_parts(start, stop), None
@@ -121,7 +130,10 @@ class StoredSums:
         """Return the silent sources of a blob whose fetch has failed."""
         assert state.manifest is not None
         round_number, voter_count = state.manifest.round_number, state.manifest.voter_count
-        fetched = {item: self._blobs.fetch_blob(round_number, item) for item in part.blob_hashes}
+        fetched = {
+            item: self._blobs.fetch_blob(round_number, item, state.permission)
+            for item in part.blob_hashes
+        }
         blobs = []
         for blob_hash in part.blob_hashes:
             if (data := fetched[blob_hash]) is None:

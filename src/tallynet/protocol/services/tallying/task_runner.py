@@ -27,7 +27,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest, TaskResult
-from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
+from tallynet.protocol.placement.task_graph import FOLD_KINDS, Edge, Task, TaskKind
 from tallynet.protocol.records.cell_log import (
     Admissions,
     combine_checksums,
@@ -53,7 +53,6 @@ from tallynet.protocol.services.tallying.task_output import (
 )
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.histogram import Tally
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import CODEC_NANOSECONDS, Steps
 
@@ -89,6 +88,7 @@ class _Job:
     is_started: bool = False  # whether it has all inputs or, for a COUNT task, the closed set
     ledger_tally: PagedTally | None = None  # the further input of a SUM task
     unstored_output: Output | None = None  # of a STORE task, until `unstored_blobs` is empty
+    blobs: list[bytes] = field(default_factory=list)
     unstored_blobs: list[bytes] = field(default_factory=list)
     silent_sources: PeerSet | None = None  # in the last check, of an input without an executor
 
@@ -154,6 +154,15 @@ class TaskRunner:
     def close(self) -> None:
         self._work.cancel_steps()
 
+    def handle_new_height(self) -> None:
+        """A decision can change the keepers, so each blob of a fold must be confirmed again."""
+        for key, job in list(self._jobs.items()):
+            if self._get_kind(job) is TaskKind.STORE:
+                job.output, job.unstored_blobs = None, job.blobs
+            elif self._get_kind(job) is TaskKind.MANIFEST:
+                job.output, job.subscribers = None, {}
+                self._remove_job(key)
+
     def get_output(self, task: Task) -> Output | None:
         job = self._jobs.get(task)
         return None if job is None else job.output
@@ -190,7 +199,7 @@ class TaskRunner:
 
     def read_rows(
         self, start: int, stop: int, tally_digest: bytes, permission: TallyPermission | None
-    ) -> Tally | None:
+    ) -> PagedTally | None:
         """Return rows of the tally that has `tally_digest`, or demand them and return None."""
         job = self._get_read_job(start, stop)
         job.permission = permission
@@ -200,7 +209,7 @@ class TaskRunner:
             job.output = None
         tally = None if job.output is None else job.output.tally
         job.is_returned = tally is not None
-        return None if tally is None else tally.select_rows(start, stop).join_pages()
+        return None if tally is None else tally.select_rows(start, stop)
 
     def demand_batch_rows(
         self, start: int, stop: int, unreachable: PeerSet
@@ -240,6 +249,9 @@ class TaskRunner:
         if result.voter_count > (limit := self._plan.max_voter_count):
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; expected 0 to {limit}")
         if not (jobs := self._find_waiting_jobs(edge := result.edge)):
+            return
+        is_stale = result.height < self._store.current_height
+        if is_stale and self._graph.get_kind(edge.task) in FOLD_KINDS:
             return
         # A whole output replaces any pages.
         buffer = (result.page and self._buffers.get(edge)) or PageBuffer(edge)
@@ -510,8 +522,8 @@ class TaskRunner:
     def _run_task(self, job: _Job, inputs: dict[Edge, Output]) -> Steps[None]:
         outputs, ledger_tally, job.ledger_tally = list(inputs.values()), job.ledger_tally, None
         if self._get_kind(job) is TaskKind.STORE:
-            encoded = yield from encode_blobs(outputs[0], self._settings)
-            job.unstored_output, job.unstored_blobs = encoded
+            job.unstored_output, job.blobs = yield from encode_blobs(outputs[0], self._settings)
+            job.unstored_blobs = job.blobs
             self._store_blobs(job)
             return
         if ledger_tally is not None:
@@ -576,13 +588,15 @@ class TaskRunner:
             ):
                 job.transfers.add((peer, edge))
                 self._queued_pages.add((peer, edge, subscription))
-                self._work.submit_steps(self._send_page(job, job.output, peer, edge, subscription))
+                self._work.submit_steps(self._send_page(job, peer, edge, subscription))
 
     def _send_page(
-        self, job: _Job, output: Output, peer: int, edge: Edge, subscription: _Subscription
+        self, job: _Job, peer: int, edge: Edge, subscription: _Subscription
     ) -> Steps[None]:
         self._queued_pages.remove((peer, edge, subscription))
-        page = select_page(output, edge, subscription.row_offset)
+        if job.output is None:  # a new height has voided it
+            return
+        page = select_page(job.output, edge, subscription.row_offset)
         if page.tally is None or page.tally.stop == edge.stop:
             job.transfers.discard((peer, edge))
         heights = (self._store.current_height, self._epoch.height)

@@ -1,0 +1,142 @@
+"""Has the proposer store the tallies of final rounds and, on demand, the ledger of the open one.
+
+A sum is valid only at the height at which its blobs were confirmed, since a decision can change
+their keepers. The next decision records it. See journal/decisions/folds.md.
+"""
+
+import math
+from collections import Counter
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.records.batch import Sum
+from tallynet.protocol.records.manifest import Manifest
+from tallynet.protocol.records.serialization import encode_value
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.protocol.services.tallying.stored_sums import BlobStore
+
+# Of final rounds. Each may need a recount, with the memory of a whole tally on one server.
+MAX_ACTIVE_FOLD_COUNT = 2
+
+
+class FoldDriver:
+    def __init__(
+        self,
+        environment: Environment,
+        history: History,
+        height_states: HeightStates,
+        blobs: BlobStore,
+    ) -> None:
+        self._clock = environment.clock
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._history = history
+        self._height_states = height_states
+        self._blobs = blobs
+        self._deadlines: dict[int, float] = {}  # by final round that is being folded
+        self._timeout_counts: Counter[int] = Counter()  # by final round
+        self._open_height: int | None = None  # the fold of the open round is that of this height
+        self._open_expiry = -math.inf
+        self._height_time = self._clock.now
+        self._start_time: float | None = None  # None until it is needed at this height
+        self._unstored_rounds: list[int] = []  # the final ones without a recorded sum
+        self._sums: dict[int, Sum] = {}  # by round
+        self._recording_time = math.inf
+
+    def handle_new_height(self) -> None:
+        self._height_time, self._start_time = self._clock.now, None
+        self._sums, self._recording_time = {}, math.inf
+
+    @property
+    def has_work(self) -> bool:
+        """Whether this peer should check if it is the proposer. Later candidates wait longer."""
+        return self._clock.check_deadline(self._find_start_time())
+
+    @property
+    def is_recording_due(self) -> bool:
+        """Whether the sum of a final round has waited long enough for a decision."""
+        return self._clock.check_deadline(self._recording_time)
+
+    def list_sums(self) -> tuple[Sum, ...]:
+        """Return the stored sums that this height's decision may record."""
+        return tuple(stored for _, stored in sorted(self._sums.items()))
+
+    def demand_open_sum(self) -> None:
+        """Have the open round's batches stored. Repeat the call until a decision records them.
+
+        A fold that spans a checkpoint goes on with the batches that it began with.
+        """
+        height, states = self._open_height, self._height_states
+        if height is None or self._clock.now > self._open_expiry or not states.needs_fold(height):
+            height = self._history.height - 1 if self._history.epoch.ledger.batches else None
+        self._open_height = height
+        self._open_expiry = self._clock.now + self._timing.demand_lease_seconds
+
+    def check_timeouts(self) -> None:
+        """Call it only on the proposer."""
+        history = self._history
+        if self._open_height is not None and self._clock.now < self._open_expiry:
+            if self._open_height < history.epoch.round_height:
+                self._open_height = None
+            elif history.epoch.round_number not in self._sums:
+                self._run_fold(self._open_height)
+        start_time = self._height_time + self._timing.warm_up_delay_seconds
+        if self._find_start_time() == math.inf or not self._clock.check_deadline(start_time):
+            return
+        self._select_rounds()
+        for round_number in list(self._deadlines):
+            if self._run_fold(history.get_last_height(round_number)):
+                del self._deadlines[round_number]
+                time = self._clock.now + self._timing.recording_delay_seconds
+                self._recording_time = min(self._recording_time, time)
+
+    def _find_start_time(self) -> float:
+        if self._start_time is None:
+            self._start_time = self._plan_height()
+        return self._start_time
+
+    def _plan_height(self) -> float:
+        """Return when this peer begins with the final rounds, if no other has recorded them."""
+        epoch, timing = self._history.epoch, self._timing
+        self._unstored_rounds = []
+        if not epoch.is_server(self._index):
+            return math.inf
+        candidates = epoch.layout.iterate_proposers(epoch.height)
+        if self._index not in (ranked := list(dict.fromkeys(candidates))):
+            return math.inf
+        self._unstored_rounds = self._history.list_unstored_rounds()
+        if not self._unstored_rounds:
+            return math.inf
+        delay = ranked.index(self._index) * timing.fold_timeout_seconds
+        return self._height_time + timing.warm_up_delay_seconds + delay
+
+    def _select_rounds(self) -> None:
+        """Prefer new rounds, whose tallies are in memory. One that takes too long yields its turn.
+
+        Its next turn is twice as long, so a slow fold ends, and a blocked one blocks no other.
+        """
+        now, counts = self._clock.now, self._timeout_counts
+        counts.update(number for number, time in self._deadlines.items() if now >= time)
+        active = {number: time for number, time in self._deadlines.items() if now < time}
+        rounds = [number for number in self._unstored_rounds if number not in self._sums]
+        rounds.sort(key=lambda number: (counts[number], number not in active, -number))
+        self._timeout_counts = Counter({n: counts[n] for n in rounds if counts[n]})
+        self._deadlines = {
+            number: active.get(
+                number, now + self._timing.fold_timeout_seconds * 2 ** counts[number]
+            )
+            for number in rounds[:MAX_ACTIVE_FOLD_COUNT]
+        }
+
+    def _run_fold(self, height: int) -> bool:
+        """Return whether its sum is stored."""
+        self._clock.schedule_tick()
+        manifest = self._height_states.demand_fold(height)
+        if manifest is None or not self._store_manifest(manifest):
+            return False
+        self._sums[manifest.round_number] = manifest.build_sum()
+        self._clock.schedule_check(self._clock.now)
+        return True
+
+    def _store_manifest(self, manifest: Manifest) -> bool:
+        return self._blobs.store_blob(manifest.round_number, encode_value(manifest))
