@@ -34,6 +34,14 @@ def page():
 
 
 @pytest.fixture
+def unrecorded_sums(monkeypatch):
+    """Simulated peers store no final tally, so the faults of a test hit rounds that have votes."""
+    monkeypatch.setattr(
+        "tallynet.protocol.chain.history.History.list_unstored_rounds", lambda _: []
+    )
+
+
+@pytest.fixture
 def free_ports():
     """Consecutive loopback ports that no other test uses."""
     with reserve_ports() as ports:

@@ -1,9 +1,81 @@
-# Blobs and their keepers
+# Blobs, their keepers, and the erasure of votes
 
 ## Problem
 
-A stored sum has 4 to 120 MB. It must survive the loss of 30% of the always-on peers, on 5 servers and on 1,000, without a fan-in that grows with the fleet.
+Tallies were recomputed from votes, so every server kept its fragments of each vote for 100 rounds, and repaired them vote by vote. A
+[stored sum](folds.md) replaces them. It has 4 MB at 1,000 peers and 28 MB at 40,000, so a server of a small group keeps about 3 GB. It must survive the loss of 30% of the
+always-on peers, on 5 servers and on 1,000, and no peer's fan-in may grow with the fleet.
 
-## Decision
+## Keepers
 
-A sum is cut into blobs of up to 256 KB that are named by their SHA-256. A blob's hash selects one of 4 groups of up to 32 keepers, and any quarter of a group rebuilds it.
+A sum is cut into *blobs* of up to 256 KB that are named by their SHA-256. A blob's hash selects one of 4 groups of up to 32 *keepers*, and any quarter
+of a group rebuilds it. A group of up to 7 stores whole copies.
+
+| question | options | choice |
+| --- | --- | --- |
+| How does the chain name the keepers? | A list in each `Sum` (the first plan: up to 3 KB in every decision, 4% of a peer's upload); explicit changes, with a second decision that retires the old keepers; a function of the chain | The function: a rendezvous hash over the servers that decisions have listed as reachable in the last 10 minutes. |
+| When does an earlier keeper delete its fragments? | Once its successors have confirmed theirs, or only when the round expires | At expiry. A change of keepers then only adds copies, and needs no protocol. A reader asks the keepers, and then every other server. The cost is disk on earlier keepers, at most a whole sum for each retained round. |
+| Which fragment does a keeper store? | Its position in the group; a hash of its index | The hash, into the code's 255 indices. With positions, one server that leaves shifts the fragments of half of the group. With the hash, the test allows two changed shares for each departure. No fragment is then a plain slice, so every read decodes. |
+| How many groups? | One for each blob; a number that grows with the fleet; 4 | 4. Each keeper needs the manifest to know what it lacks. On all of 1,000 servers, a manifest of 12 KB would by itself be 16% of the mean upload; on 128 it is 2%. |
+| How much parity? | 4 or 3 times the blob | 4 times. Calculated for 300 random losses among 1,000: a group of which 30 have stored their share fails with probability 1.1e-7, and at 3 times with 2.8e-5. |
+
+The ranking ignores speed and cohort, so the loss of a cohort or of the fastest peers is one more random sample. If only some always-on peers are servers, the 30% may
+all be servers. Shares double once a group would fail more often than 1e-5, which at 1,000 peers is from 800 servers down. With 600 servers a group then fails with
+probability 7e-7, with 500 9e-5, and with 400 0.02. More parity there would cost more than the votes did, so that is a stated limit.
+
+## Storage
+
+Blobs are files in `state/blobs/`, and not rows of the database. A start checks every row of the database, and one damaged row makes it copy all others; neither is
+acceptable for 3 GB. A second database would have kept one fsync for each commit and needed no file descriptor for a read, but damage to it would cost every blob.
+The protocol still sees rows (`Table.BLOB`), so the simulator needed no change. A read that fails for lack of descriptors is answered with silence, since
+"I lack it" can prove a loss. Nothing reads old blobs at start, so each peer checks one file every 10 s: 3 GB take about two days.
+
+## Erasure
+
+A peer deletes a height's fragments in the commit that stores the decision after which its round's ledger no longer needs them. Closed sets stay, since a repeated
+vote needs its id. Vote repair used to copy them; now the 16 archivists of a height fetch them as soon as it is summed, and no longer at its expiry.
+
+**The first rule lost data.** It let a decision record a sum as soon as enough keepers had sent receipts. The simulator's maintenance scenario found this on 3 of 12 seeds:
+
+1. Seven keepers acknowledge a blob. The proposer keeps the result for its next decision.
+2. The operator restores each disk in turn, and waits for the status after each. It is null at once, because nobody repairs a sum that is not recorded.
+3. The decision records the sum, and every peer erases the votes.
+
+| fix | verdict |
+| --- | --- |
+| Receipts expire | A clock would decide about safety, and the scenario replaced all disks within 5 s. |
+| Erase only after a second decision confirms the recorded sum | It doubles the decisions, and a sum that is recorded but absent needs a new way to fold again. |
+| A restarted keeper also copies unrecorded blobs | It needs a listing, and a proof that the listing is complete. |
+| **Bind receipts to a height, and use the proposer's polls** | No new message. |
+
+Every new process needs a poll before it is ready, and the replies name the peers that have started during the height. So a receipt counts only at its own height, and
+the proposer records nothing while over a quarter of a group has answered as restarted or wiped. The decision then passes without sums, and the next height confirms
+the blobs again with empty requests. Spin then found that a poll can confirm a new process that does not answer it, so the senders of the requests count too.
+
+## Repair and removal
+
+`SumRepair` is one more case of the loop that fetches labels and vote ids (`repair_backfill.py`). It covers the sum of the open round too. A sum needs no confirmations
+between servers: a keeper that lacks its share says so while it runs, and once it is silent, the others compute the margin without it.
+
+At first it fetched 4 blobs at once, and paused three times as long as they had taken. Small blobs consist of round trips, so a new server needed two minutes for 256 of them,
+and a removal missed its limit in the simulator. It now fetches up to 16, and pauses for the time that their bytes take at the peer's declared rate, if that is less.
+
+A leaving server is no keeper, so its successors fetch their shares, and report that in the poll as before. The old rule let a twelfth of all servers be missing,
+which among 1,000 could be every keeper. It now holds for each group.
+
+Lost labels are elected again from their round's sum. Before, one lost row also took the following rounds that are stored as differences from it, and the tally of the next one.
+
+## Yielding to the round
+
+Transfers start 1 s after a decision, keep at most 32 KB unanswered, and pause while the peer sends or counts votes. That was not enough on 60 real peers whose rounds
+followed each other after 1.5 s. The first version also stopped yielding after 8 s, so it sent nothing for five rounds, and then their backlog during the sixth, which took twice as long.
+Transfers now also wait for the first 5 s of a round, and yield for 30 s at most. Rounds that never pause therefore do pay for their sums, but late.
+
+## Not done
+
+- **Vote repair is not deleted.** It still protects the batches that are in no sum yet: those of the open round, and a final round for about 40 s. To delete it, a holder that lacks
+  its fragments of a batch must instead ask the proposer for a fold and report the round until that is recorded, and a leaving holder must wait for the same. `repair_queue.py`,
+  `share_confirmations.py`, `loss_probe.py` and the assignment of repairers then go. The rebuild of votes that only repairers hold must stay, for the upgrade from format 6.
+  The tests with the fixture `unrecorded_sums` go with them; `test_sum_retention.py` has their faults for sums.
+- Earlier sums of an open round are deleted only with its final sum. A fold in progress can share a blob with them, and no peer knows its blobs.
+- A substitute that is no keeper deletes superseded blobs only when their round expires.

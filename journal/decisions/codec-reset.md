@@ -27,7 +27,7 @@ longer to a round. A task change can set the same field on a `Final`.
 | The operator orders the reset | The network stays down until someone notices, and the command needs the same acceptor without labels. |
 | An optional codec in every role | The voter, holder, disperser and counting would each gain a branch for a case in which they have nothing to do. |
 | A codec whose reference is set later | This was the first plan. But a holder starts counting a stored closed set when its height is loaded, and discards each slice that does not decode. So the attempt gets an empty vote store instead. |
-| Store every round's labels whole | One lost row would then not take the following differences with it. It multiplies the labels on every server for ever, and adds an encoding to each decision. Not built. |
+| Store every round's labels whole | One lost row would then not take the following differences with it. It multiplies the labels on every server for ever, and adds an encoding to each decision. Not built: a [stored sum](blobs.md) restores a lost row instead. |
 
 When the labels arrive, the full attempt replaces the labelless one within one process and height. A new proposer could then repeat a ballot with another
 value, because a ballot's nonce is that of the process. So the ballot counter and the acceptor's confirmed incarnations are handed over.

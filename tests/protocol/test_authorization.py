@@ -244,6 +244,7 @@ def test_server_gets_no_part_of_a_tally_without_the_permission():
     assert not list_replies(simulation, senders["other_holder"], receiver, request, TaskResult)
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_reader_of_a_tally_counts_no_vote_after_the_holders_are_replaced():
     members = [build_member(index, accepts_inbound=index < 3) for index in range(8)]
     simulation = start_network(members, FIXED_RATES)

@@ -25,7 +25,7 @@ def disperse_vote(uplink_kbps, slice_bytes):
         parts.history.epoch,
         cell,
         codec,
-        UploadBases(settings),
+        UploadBases(parts.environment, parts.history),
         lambda *_: None,
     )
     disperser.disperse_vote(0, bytes(8), [bytes(slice_bytes)] * cell.slice_count)

@@ -8,9 +8,11 @@ import pytest
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.blobs import BlobRequest, StoreBlob
 from tallynet.protocol.records.blob import hash_blob
+from tallynet.protocol.services.blobs.transfer_gate import BURST_SECONDS, MAX_YIELD_SECONDS
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
+    admit_votes,
     join_peers,
     run_round,
     start_network,
@@ -131,6 +133,23 @@ def test_transfers_start_one_second_after_a_decision():
     run_round(simulation, range(5))
     assert store_blob(simulation, 0)
     assert times[1] - times[0] >= 1
+
+
+def test_transfers_yield_to_the_first_seconds_of_a_round():
+    simulation = start_network(5, FIXED_RATES)
+    admit_votes(simulation, [0])
+    assert not store_blob(simulation, 1, seconds=BURST_SECONDS - 1)
+    assert store_blob(simulation, 1, seconds=3)
+
+
+def test_rounds_without_a_pause_do_not_starve_their_sums():
+    simulation = start_network(5, FIXED_RATES)
+    end_time = simulation.scheduler.now + 2 * MAX_YIELD_SECONDS
+    while simulation.scheduler.now < end_time:
+        admit_votes(simulation, [0])
+        simulation.scheduler.advance_time(2)
+        run_round(simulation, range(5))
+    assert any(decision.stored for decision in simulation.chain.decisions)
 
 
 def test_blobs_expire_with_their_round():

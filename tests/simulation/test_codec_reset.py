@@ -17,6 +17,8 @@ from tests.simulation.support import (
     submit_votes,
 )
 
+pytestmark = pytest.mark.usefixtures("unrecorded_sums")
+
 PROBE_COUNT = 400  # smaller vectors are packed, and decode with any reference
 PEERS = range(5)
 

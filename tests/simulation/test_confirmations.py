@@ -233,6 +233,7 @@ def test_fan_in_is_that_of_the_relay_tree():
 
 
 @pytest.mark.parametrize("server_count", [5, 15])
+@pytest.mark.usefixtures("unrecorded_sums")  # a checkpoint repeats the exchange once
 def test_no_confirmation_is_sent_after_the_final_round_or_without_intermittent_peers(server_count):
     simulation = start_fleet(server_count=server_count)
     counts = count_sent_messages(simulation)

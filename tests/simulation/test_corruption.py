@@ -122,6 +122,7 @@ def test_vote_that_its_voter_encodes_wrongly_costs_one_attempt(monkeypatch):
 
 @pytest.mark.parametrize("settings", [{}, {"holders_per_cell": 4, "gather_radix": 2}])
 @pytest.mark.parametrize("probes", [range(PROBE_COUNT), range(1, 2), range(PROBE_COUNT - 1, 12)])
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
     simulation = start_network(len(PEERS), Timing(repair_interval_seconds=1e6), **settings)
     cell = simulation.chain.epoch.layout.cells[0]
@@ -129,7 +130,7 @@ def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
     client = simulation.clients[cell.holders[1]]
     client.read_tally(1, probes)
     simulation.wait_for_answers(10)
-    simulation.scheduler.advance_time(60)  # every peer forgets its outputs
+    simulation.scheduler.advance_time(60 + Timing.fold_timeout_seconds)  # peers forget its outputs
 
     def clear_slices(fragments):  # a packed slice of zeros is valid, and abstains on each probe
         return [item._replace(data=bytes(len(item.data))) for item in fragments]

@@ -75,6 +75,7 @@ def test_confirmations_of_other_cells_are_not_passed_on():
     assert max(len(reply.confirmed_rounds) for _, _, reply in replies) < 2 * len(running) / 3
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_stalled_repair_rebuilds_one_vote_at_a_time():
     simulation = start_network(20, FIXED_RATES)
     run_round(simulation, range(20))

@@ -201,7 +201,7 @@ def test_round_that_cannot_be_folded_blocks_no_other(monkeypatch):
     monkeypatch.setattr(
         BlobService,
         "store_blob",
-        lambda self, number, data: number == 1 and store_blob(self, number, data),
+        lambda self, number, data, **flags: number == 1 and store_blob(self, number, data, **flags),
     )
     simulation.network.lost_types.clear()
     wait_for_sum(simulation, 1, 1)

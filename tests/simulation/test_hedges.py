@@ -232,6 +232,7 @@ def test_round_without_faults_has_no_hedge():
     assert not simulation.count_marks()[Mark.PEER_OVERDUE]
 
 
+@pytest.mark.usefixtures("unrecorded_sums")  # the peers are not idle during a fold
 def test_idle_peers_ping_few_lost_relays():
     simulation = start_network(100, holders_per_cell=10)
     run_round(simulation, range(100))
@@ -243,6 +244,7 @@ def test_idle_peers_ping_few_lost_relays():
     assert counts[Ping] <= 10 * 70 * 4  # for each heartbeat: two candidates, gossip, other nodes
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_outbound_only_peer_calls_each_relay_candidate_that_returns():
     simulation = start_second_round()
     layout, interval = simulation.chain.epoch.layout, FIXED_RATES.heartbeat_interval_seconds

@@ -143,6 +143,7 @@ def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn():
     read_all_tallies(simulation)
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_status_names_a_round_until_its_fragments_are_on_the_disk():
     simulation = start_network(10, FIXED_RATES)
     height = run_round(simulation, range(10)).decision.height
@@ -229,6 +230,7 @@ def test_removal_of_most_holders_takes_effect_while_rounds_continue():
     assert list_abort_reasons(simulation) == []
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_removal_waits_for_the_handover_without_a_timeout():
     simulation = start_network(4, FIXED_RATES)
     run_round(simulation, range(4))
@@ -279,6 +281,7 @@ def start_handover(lost_type, **settings):
 
 
 @pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost_type):
     simulation, lose_messages = start_handover(lost_type, retained_round_count=2)
     simulation.stop_peers([0])
@@ -293,6 +296,7 @@ def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost
     read_tally(simulation, 5, 4)
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_it_has():
     simulation, _ = start_handover(FragmentsReply)
     simulation.stop_peers([0])

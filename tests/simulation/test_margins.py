@@ -1,5 +1,7 @@
 """Once `first_missing_round` is null on all running peers, each retained round has its margin."""
 
+import pytest
+
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import StoreFragments
@@ -108,6 +110,7 @@ def test_wiped_repairer_restores_the_fragments_of_holders_that_are_long_absent(m
         run_rounds(simulation, 1)
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_brief_absence_moves_no_fragment_of_an_earlier_round(monkeypatch):
     synchronize_unix_clocks(simulation := start_network(10, FIXED_RATES), monkeypatch)
     run_rounds(simulation, 1)

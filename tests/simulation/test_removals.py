@@ -97,6 +97,7 @@ def test_leaving_server_that_is_paused_during_rounds_keeps_its_labels():
 
 
 @pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_server_that_is_down_at_the_first_decision_still_hands_over(lost_type):
     simulation = grow_single_server(lost_type)
     submit_removals(simulation, 1, [OLD_SERVER])
@@ -166,6 +167,7 @@ def test_accepted_removal_needs_neither_its_submitter_nor_its_key(fault):
         (LabelsReply, "the labels of rounds 1 to 5"),
     ],
 )
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost_type, loss):
     simulation = grow_single_server(lost_type)
     simulation.stop_peers([OLD_SERVER])
@@ -184,6 +186,7 @@ def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost
     wait_for_removal(simulation, [OLD_SERVER])
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_confirmation_does_not_spare_a_running_server_its_handover():
     simulation = grow_single_server(FragmentsReply)
     submit_removals(simulation, 1, [OLD_SERVER], is_loss_confirmed=True)

@@ -151,6 +151,7 @@ def test_counted_vote_is_acknowledged_again_after_the_retention():
     assert result.state is VoteState.ACKNOWLEDGED
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_holder_fetches_the_fragments_that_it_missed_within_minutes():
     simulation = start_network(20, FIXED_RATES)
     for _ in range(5):

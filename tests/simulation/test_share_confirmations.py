@@ -17,6 +17,7 @@ from tests.simulation.support import (
 )
 from tests.simulation.test_maintenance import start_servers_and_phones
 
+pytestmark = pytest.mark.usefixtures("unrecorded_sums")
 PEER_COUNT = 12
 
 

@@ -22,6 +22,7 @@ from tests.simulation.test_carry_confirmations import check_round_stays_missing,
 from tests.simulation.test_maintenance import start_servers_and_phones
 from tests.simulation.test_removals import submit_removals, wait_for_removal
 
+pytestmark = pytest.mark.usefixtures("unrecorded_sums")
 PEER_COUNT = 16
 DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
 

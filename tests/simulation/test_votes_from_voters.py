@@ -213,6 +213,7 @@ def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
     assert len(list_abort_reasons(simulation)) == 1
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_reads_of_an_unavailable_tally_cause_one_checkpoint():
     simulation, servers, phones = start_with_phone_votes(6, 12, holders_per_cell=3)
     holders = list_first_holders(simulation)

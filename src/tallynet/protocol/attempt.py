@@ -169,7 +169,6 @@ class Attempt:
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
         self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
         self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, self._build_evidence)
-        bases.remove_old_bases(epoch.height)
         self._quota = VoteQuota(environment, cell.slice_count, store.fragments)
         self._disperser = Disperser(
             environment,

@@ -21,7 +21,7 @@ from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.trust import Trust
-from tallynet.protocol.chain.vote_erasure import erase_removed_voters
+from tallynet.protocol.chain.vote_erasure import erase_removed_voters, erase_unneeded_votes
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.dispatcher import Dispatcher, Handlers
@@ -77,12 +77,14 @@ from tallynet.protocol.roles.gateway.gateway import IGNORING_HANDLERS, Gateway
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
+from tallynet.protocol.roles.maintenance.label_election import LabelElection
 from tallynet.protocol.roles.maintenance.repair import Repair
 from tallynet.protocol.roles.maintenance.source_priority import SourcePriority
 from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan, describe_history_source
 from tallynet.protocol.roles.voter.listed_vote import ListedVote
 from tallynet.protocol.services.blobs.service import BlobService
+from tallynet.protocol.services.blobs.transfer_gate import TransferGate
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.protocol.services.membership.agent import MembershipAgent
 from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
@@ -167,7 +169,12 @@ class Peer:
             environment, detector, random, history, contact_peers, lambda: self.lacks_quorum
         )
         self._labels = LabelStore(environment, detector, disk, history)
-        self._blobs = BlobService(environment, detector, disk, history, self._is_link_busy)
+        gate = TransferGate(
+            environment,
+            lambda: self._attempt is not None and self._attempt.is_voting,
+            lambda: self._attempt is not None and self._attempt.is_link_busy,
+        )
+        self._blobs = BlobService(environment, detector, disk, history, gate)
         self._height_states = HeightStates(
             environment,
             detector,
@@ -180,11 +187,14 @@ class Peer:
             is_tally_lost,
         )
         self._folds = FoldDriver(environment, history, self._height_states, self._blobs)
+        self._election = LabelElection(
+            environment, history, self._labels, self._height_states.stored_sums
+        )
         self._authorizer = Authorizer(
             genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
         )
         self._leases = VoterLeases(environment, detector, history)
-        self._bases = UploadBases(genesis.settings)
+        self._bases = UploadBases(environment, history)
         self._catch_up = CatchUp(
             environment, detector, disk, random, history, trust, self._labels, self._apply_decisions
         )
@@ -208,6 +218,7 @@ class Peer:
             self._freshness,
             self._labels,
             self._height_states,
+            self._blobs,
             self._heartbeats.find_unreachable_peers,
         )
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
@@ -366,8 +377,10 @@ class Peer:
         self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
+        self._bases.check_timeouts()
         self._blobs.check_timeouts()
         self._height_states.check_timeouts()
+        self._election.check_timeouts()
         self._membership.check_timeouts()
         if self.gateway is not None:
             self.gateway.check_timeouts()
@@ -489,9 +502,6 @@ class Peer:
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
-    def _is_link_busy(self) -> bool:
-        return self._attempt is not None and self._attempt.is_link_busy
-
     # Messages
 
     def _get_attempt_handlers(self) -> Handlers | None:
@@ -597,9 +607,14 @@ class Peer:
         history.append_decisions(decisions)
         discard_abandoned_rows(self._disk, history, decisions, self._identity)
         for round_number in range(first_retained_round, history.first_retained_round):
-            for height in history.list_batch_heights(round_number):
+            for height in history.list_batch_heights(round_number) + history.list_summed_heights(
+                round_number
+            ):
                 archive_closed_sets(self._disk, height)
         erase_removed_voters(self._disk, history)
+        stored_rounds = {stored.round_number for item in decisions for stored in item.stored}
+        rounds = stored_rounds.union(item.round_number for item in decisions)
+        erase_unneeded_votes(self._disk, history, sorted(rounds))
         self._freshness.handle_decisions(decisions)
         self._finality.handle_new_height(was_ready)
         if self._retained_label_count is not None:

@@ -5,11 +5,14 @@ from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
+from tallynet.protocol.placement.keepers import Shares
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
+from tallynet.protocol.records.ledger import Ledger
 from tallynet.simulation.node import Environment, Process
 from tallynet.simulation.storage import Storage
 from tallynet.simulation.violation import ViolationError
@@ -61,6 +64,14 @@ class Chain:
         if custody.is_listed:
             return list(custody.get_stored_fragments(cell).values())
         return list(cell.holders)
+
+    def get_ledger(self, round_number: int) -> Ledger:
+        return self._history.get_ledger(round_number)
+
+    def list_keeper_groups(self) -> list[Shares]:
+        """Return the groups that must have the recorded sums."""
+        history = self._history
+        return get_current_keepers(history).groups if history.recorded_sums else []
 
     def get_epoch(self, height: int) -> Epoch:
         return self._epochs[height - 1]

@@ -5,9 +5,17 @@ from collections.abc import Iterable
 
 from tallynet.protocol.interface import Table
 from tallynet.protocol.messages.dispersal import Fragment
+from tallynet.protocol.placement.keepers import GROUP_SIZE
+from tallynet.protocol.records.batch import Sum
+from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
 from tallynet.protocol.records.cell_log import Admissions, VoteId
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.stored_sums import (
+    find_recorded_sum,
+    list_unsummed_batches,
+    read_blob_indices,
+)
 from tallynet.simulation.violation import ViolationError
 
 
@@ -49,8 +57,30 @@ def check_margins(simulation: Simulation) -> None:
 
 
 def check_round_margin(simulation: Simulation, round_number: int) -> None:
-    for height, votes in simulation.promises.rounds[round_number].batches.items():
+    for height, votes in list_unsummed_batches(simulation, round_number).items():
         _check_batch_margin(simulation, height, votes)
+    if (stored := find_recorded_sum(simulation, round_number)) is not None:
+        _check_sum_margin(simulation, stored)
+
+
+def _check_sum_margin(simulation: Simulation, stored: Sum) -> None:
+    if (blobs := read_blob_indices(simulation, stored, simulation.registered)) is None:
+        raise ViolationError("margin", f"the disks lack a blob of {stored}")
+    server_count = len(simulation.chain.epoch.layout.repairers)
+    loss_count = _count_group_losses(simulation, server_count)
+    for indices in blobs:
+        if (lost := _find_fatal_loss(indices, loss_count, DATA_FRAGMENT_COUNT)) is not None:
+            raise ViolationError("margin", f"{stored} loses a blob with the peers {lost}")
+
+
+def _count_group_losses(simulation: Simulation, server_count: int) -> int:
+    """Return how many keepers of the peers' choice a blob must survive.
+
+    A large fleet survives the tolerated loss only with some probability.
+    """
+    group_size = min(server_count, GROUP_SIZE)
+    loss_count = len(simulation.chain.epoch.registry.acceptors) * 3 // 10
+    return min(max(1, loss_count), group_size * 3 // 4 - group_size // 12, server_count - 1)
 
 
 def _check_batch_margin(simulation: Simulation, height: int, votes: Admissions) -> None:
@@ -66,6 +96,9 @@ def _check_batch_margin(simulation: Simulation, height: int, votes: Admissions) 
 def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
     """Return whether a retained or the open round lacks its margin without a stopped server."""
     chain = simulation.chain
+    running = {process.index for process in simulation.list_processes()}
+    if find_recorded_sum(simulation, round_number) and _needs_offline_keeper(simulation, running):
+        return True
     if round_number in list_retained_rounds(simulation):
         attempt = chain.finals[round_number].attempt
     elif round_number == chain.epoch.round_number:
@@ -73,7 +106,6 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
     else:
         return False
     epochs = map(chain.get_epoch, chain.list_attempt_heights(round_number, attempt))
-    running = {process.index for process in simulation.list_processes()}
     server_count = len(running.intersection(chain.epoch.layout.repairers))
     loss_count = min(_count_fleet_losses(simulation), max(1, server_count * 3 // 4))
     for epoch, cell in ((item, cell) for item in epochs for cell in item.layout.cells):
@@ -82,6 +114,16 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
         # A vote can be admitted without a twelfth of its fragments.
         surviving_count = sum(loads[loss_count + len(cell.holders) // 12 :])
         if not running.issuperset(peers) and surviving_count < cell.slice_count:
+            return True
+    return False
+
+
+def _needs_offline_keeper(simulation: Simulation, running: set[int]) -> bool:
+    for shares in simulation.chain.list_keeper_groups():
+        loads = sorted(len(shares[peer]) for peer in running.intersection(shares))
+        surviving = loads[: len(loads) - max(1, _count_group_losses(simulation, len(loads)))]
+        required_count = 1 if (WHOLE_INDEX,) in shares.values() else DATA_FRAGMENT_COUNT
+        if len(loads) < len(shares) and sum(surviving) < required_count:
             return True
     return False
 

@@ -6,6 +6,11 @@ from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Decision
 from tallynet.simulation.margins import list_retained_rounds, read_fragment_indices
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.stored_sums import (
+    find_recorded_sum,
+    list_unsummed_batches,
+    read_blob_indices,
+)
 from tallynet.simulation.violation import ViolationError
 
 
@@ -16,6 +21,7 @@ class RetentionChecker:
         # The last height in which a disk was replaced, or the operator confirmed a loss.
         self._loss_height = 0
         simulation.chain.on_decision.append(self._check_removals)
+        simulation.chain.on_decision.append(self._check_recorded_sums)
 
     def list_recoverable_rounds(self) -> list[int]:
         """Return the retained rounds that must be readable."""
@@ -43,6 +49,20 @@ class RetentionChecker:
             ):
                 raise ViolationError("handover", f"round {number} loses its tally by {decision}")
 
+    def _check_recorded_sums(self, decision: Decision) -> None:
+        """The decision lets every peer erase the votes of its sums."""
+        simulation = self._simulation
+        for stored in decision.stored:
+            first_height = simulation.chain.finals.get(stored.round_number - 1, decision).height
+            is_intact = self._loss_height <= (first_height if stored.round_number > 1 else 0)
+            is_retained = stored.round_number > simulation.chain.last_expired_round
+            if (
+                is_intact
+                and is_retained
+                and not read_blob_indices(simulation, stored, simulation.registered)
+            ):
+                raise ViolationError("stored_sum", f"the disks lack {stored} at its decision")
+
     def _record_losses(self, height: int) -> None:
         for peer, node in self._simulation.nodes.items():
             if self._storages.setdefault(peer, node.storage) is not node.storage:
@@ -51,8 +71,12 @@ class RetentionChecker:
                     self._loss_height = height
 
     def _is_stored(self, round_number: int, peers: PeerSet) -> bool:
-        """Return whether `peers` have each closed set and enough intact fragments of each vote."""
-        batches = self._simulation.promises.rounds[round_number].batches.items()
+        """Return whether `peers` have the sum, and each other closed set and vote."""
+        simulation = self._simulation
+        stored = find_recorded_sum(simulation, round_number)
+        if stored is not None and read_blob_indices(simulation, stored, peers) is None:
+            return False
+        batches = list_unsummed_batches(simulation, round_number).items()
         return all(
             self._is_batch_stored(height, votes, peers) for height, votes in batches if votes
         )

@@ -16,3 +16,12 @@ def get_current_keepers(history: History) -> Keepers:
         present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
         servers = (servers & present) or servers
     return build_keepers(servers, len(epoch.registry.acceptors))
+
+
+def are_receipts_reliable(history: History, restarted: PeerSet) -> bool:
+    """Return whether the blobs that were confirmed at this height may replace their votes.
+
+    The keepers among `restarted` have started during the height, perhaps with an old or empty disk.
+    """
+    groups = get_current_keepers(history).groups
+    return all(4 * sum(peer in restarted for peer in shares) <= len(shares) for shares in groups)

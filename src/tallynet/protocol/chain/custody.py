@@ -39,7 +39,9 @@ class Custody:
         epoch = self._epoch
         if epoch.height == self._history.height:
             return False
-        return self.is_final or epoch.height in self._history.list_batch_heights(epoch.round_number)
+        history, number = self._history, epoch.round_number
+        heights = history.list_batch_heights(number) + history.list_summed_heights(number)
+        return self.is_final or epoch.height in heights
 
     def read_batch(self) -> Batch | None:
         """Return the closed sets that the height's decision has listed, if it is decided."""

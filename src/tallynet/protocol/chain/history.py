@@ -118,6 +118,7 @@ class History:
         self.keyring = Keyring.from_genesis(genesis)  # of the current height
         # The servers whose removal a decision of format 2 or 3 has begun, without its signature.
         self.unsigned_leaving_peers = NO_PEERS
+        self.recorded_sums: dict[int, Sum] = {}  # by retained or open round: its `Ledger.sum`
         self._genesis = genesis
         self._disk = disk
         self._ledger = Ledger(0)  # of the open round
@@ -172,6 +173,23 @@ class History:
         """Return the heights whose closed sets the round's ledger has outside its sum."""
         batches = self.get_ledger(round_number).batches
         return [batch.height for batch in batches if not batch.is_recovered]
+
+    def list_summed_heights(self, round_number: int) -> list[int]:
+        """Return the heights whose closed sets are in the round's sum."""
+        batches = self.get_ledger(round_number).summed_batches
+        return [batch.height for batch in batches if not batch.is_recovered]
+
+    def is_summed(self, round_number: int, height: int) -> bool:
+        """Return whether a sum has replaced the closed sets of `height`, which is of that round."""
+        return round_number in self.recorded_sums and height in self.list_summed_heights(
+            round_number
+        )
+
+    def needs_votes(self, round_number: int, height: int) -> bool:
+        """Return whether the votes of `height`, which is of that round, may yet be counted."""
+        if round_number < self.first_retained_round:
+            return False
+        return height == self.height or height in self.get_ledger(round_number).needed_heights
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -335,6 +353,7 @@ class History:
             self._attempt_heights.append(decision.height + 1)
         self._sum_heights |= {item.round_number: decision.height for item in decision.stored}
         self._sum_heights.pop(self.first_retained_round - 1, None)
+        self._index_sums(decision)
         if decision.resets_codec:
             heights = self._reset_heights.setdefault(self.last_final_round + 1, [])
             heights.append(decision.height + 1)
@@ -349,6 +368,14 @@ class History:
         self.height += 1
         if decision.is_rebalance:
             self._placement_heights.append(self.height)
+
+    def _index_sums(self, decision: Decision) -> None:
+        sums = self.recorded_sums
+        sums |= {item.round_number: item for item in decision.stored}
+        if self._ledger.sum is None:  # an abort may have dropped it
+            sums.pop(self._ledger.round_number, None)
+        for number in [number for number in sums if number < self.first_retained_round]:
+            del sums[number]
 
     def _update_unsigned_leaving_peers(self, decision: Decision) -> None:
         """An empty `decision.leaving` ends their removal only if it could have listed them.

@@ -32,6 +32,11 @@ CACHED_ROUND_COUNT = 3
 MAX_PAGE_BYTES = 64_000
 
 
+def _match_digests(labels: Labels, final: Final) -> bool:
+    digests = (compute_vector_digest(labels.vector), labels.compute_exponents_digest())
+    return digests == (final.labels_digest, final.count_exponents_digest)
+
+
 class LabelStore:
     def __init__(
         self, environment: Environment, detector: FailureDetector, disk: Disk, history: History
@@ -63,6 +68,10 @@ class LabelStore:
         """Return who did not answer the search for these labels, if it has failed."""
         fetch = self._fetches.get(round_number)
         return None if fetch is None else fetch.silent_sources
+
+    def list_failed_rounds(self) -> list[int]:
+        """Return the rounds whose search has failed, and goes on."""
+        return sorted(n for n, fetch in self._fetches.items() if fetch.silent_sources is not None)
 
     def list_reported_losses(self) -> list[int]:
         """Return the rounds whose search has failed, and whose loss a server has proven."""
@@ -136,8 +145,7 @@ class LabelStore:
             )
         except DecodeError as error:
             raise RemoteProtocolError(f"round {round_number}: invalid labels: {error}") from error
-        digests = (compute_vector_digest(labels.vector), labels.compute_exponents_digest())
-        if digests != (final.labels_digest, final.count_exponents_digest):
+        if not _match_digests(labels, final):
             raise RemoteProtocolError(f"round {round_number}: labels do not match their digest")
         return labels
 
@@ -153,6 +161,13 @@ class LabelStore:
             self._cache_labels(round_number, labels)
         self._fetches.pop(round_number, None)
         self._outbox.notify_progress()
+
+    def restore_labels(self, round_number: int, labels: Labels) -> bool:
+        """Store `labels` if they are those of the final round, and return whether they are."""
+        if is_valid := _match_digests(labels, self._history.get_final(round_number)[1]):
+            self.store_labels(round_number, self._encode_keyframe(labels), labels)
+            self._disk.request_sync()
+        return is_valid
 
     def truncate_labels(self, retained_count: int) -> None:
         """Delete the rounds before the keyframe that the last `retained_count` ones need."""

@@ -1,4 +1,6 @@
-"""Erases the ids of a removed device's votes from the rounds that have expired."""
+"""Erases the votes that no ledger needs, and the vote ids of removed devices."""
+
+from collections.abc import Iterable
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.disk import Disk
@@ -8,6 +10,15 @@ from tallynet.protocol.records.serialization import decode_value, encode_value
 
 # (a number of removed peers, a round): the archive has none of those peers before that round.
 ERASED_KEY = Key(Table.VOTE_IDS, 0)
+
+
+def erase_unneeded_votes(disk: Disk, history: History, rounds: Iterable[int]) -> None:
+    """The deletions become durable together with the decisions that allow them."""
+    for number in rounds:
+        for height in history.list_heights(number):
+            if not history.needs_votes(number, height):
+                for name in sorted(disk.list_names(Table.FRAGMENT, height)):
+                    disk.delete_row(Key(Table.FRAGMENT, height, name))
 
 
 def erase_removed_voters(disk: Disk, history: History) -> None:

@@ -16,7 +16,7 @@ def archive_closed_sets(disk: Disk, height: int) -> None:
     if merged := {
         voter: item for row in rows for voter, item in decode_value(row, Admissions).items()
     }:
-        write_vote_ids(disk, height, merged)
+        write_vote_ids(disk, height, read_vote_ids(disk, height) | merged)
 
 
 def read_vote_ids(disk: Disk, height: int) -> Admissions:

@@ -62,6 +62,8 @@ class Mark(enum.Enum):
     CELL_LOG_RECOVERED = enum.auto()
     FRAGMENT_REPAIRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
+    LABELS_ELECTED_AGAIN = enum.auto()
+    BLOB_REPAIRED = enum.auto()
     REPAIR_ABANDONED = enum.auto()
     SLICE_UNDECODABLE = enum.auto()
     UNADMITTED_VOTE_SUBTRACTED = enum.auto()

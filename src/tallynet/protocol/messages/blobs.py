@@ -7,7 +7,7 @@ from msgspec import Meta
 from tallynet.consensus.messages import Natural
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.records.blob import (
-    DATA_FRAGMENT_COUNT,
+    WHOLE_INDEX,
     BlobFragments,
     BlobHash,
     FragmentIndex,
@@ -18,15 +18,15 @@ from tallynet.protocol.records.permission import TallyPermission
 class StoreBlob(Message, tag=120):
     round_number: Natural
     blob_hash: BlobHash
-    fragments: BlobFragments
+    fragments: BlobFragments  # empty if it only asks for a receipt
 
 
 class BlobReceipt(Message, tag=121):
-    """The sender has fsynced the fragments of a `StoreBlob`."""
+    """The sender has fsynced these fragments."""
 
     round_number: Natural
     blob_hash: BlobHash
-    indices: Annotated[tuple[FragmentIndex, ...], Meta(max_length=DATA_FRAGMENT_COUNT)]
+    indices: Annotated[tuple[FragmentIndex, ...], Meta(max_length=WHOLE_INDEX + 1)]
 
 
 class BlobRequest(Message, tag=122):

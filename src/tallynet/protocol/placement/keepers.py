@@ -13,12 +13,13 @@ from itertools import count, islice
 import numpy as np
 from numpy.typing import NDArray
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.placement import (
     TOLERATED_LOSS_PERCENT,
     count_required_fragments,
     mix_integers,
 )
+from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
 
 GROUP_COUNT = 4
@@ -38,7 +39,7 @@ class Keepers:
     def __init__(self, servers: PeerSet, acceptor_count: int) -> None:
         """The tolerated loss is a share of `acceptor_count`, and may consist of `servers` only."""
         self.servers = servers
-        self._acceptor_count = acceptor_count
+        self._tolerated_count = acceptor_count * TOLERATED_LOSS_PERCENT // 100
 
     @cached_property
     def groups(self) -> list[Shares]:
@@ -62,6 +63,24 @@ class Keepers:
         share_size = math.ceil(DATA_FRAGMENT_COUNT / math.ceil(len(peers) / 4))
         return _assign_indices(tuple(peers), max(share_size, 2 if self._are_servers_scarce else 1))
 
+    def find_essential_keepers(self, silent: PeerSet) -> PeerSet:
+        """Return the silent keepers of a group whose others alone lack the margin.
+
+        That is the tolerated loss, but at least one and at most three quarters of the servers left.
+        """
+        server_count = len(self.servers - silent)
+        lost_count = min(self._tolerated_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
+        for shares in self.groups:
+            if peers := silent & PeerSet.from_indices(shares):
+                share = shares[peers.get_lowest()]
+                required = (
+                    1 if WHOLE_INDEX in share else math.ceil(DATA_FRAGMENT_COUNT / len(share))
+                )
+                present_count = len(shares) - len(peers)
+                if _is_loss_likely(server_count, max(1, lost_count), present_count, required):
+                    return peers
+        return NO_PEERS
+
     @cached_property
     def _rankings(self) -> list[NDArray[np.uint64]]:
         peers = np.fromiter(self.servers, np.uint64)
@@ -74,13 +93,21 @@ class Keepers:
         server_count = len(self.servers)
         if server_count <= GROUP_SIZE:  # the loss of a share of them takes that share of a group
             return False
-        lost_count = min(server_count, self._acceptor_count * TOLERATED_LOSS_PERCENT // 100)
         stored_count = count_required_fragments(GROUP_SIZE)
-        fatal_count = sum(  # hypergeometric
-            math.comb(server_count - lost_count, left) * math.comb(lost_count, stored_count - left)
-            for left in range(DATA_FRAGMENT_COUNT)
+        return _is_loss_likely(
+            server_count, self._tolerated_count, stored_count, DATA_FRAGMENT_COUNT
         )
-        return fatal_count / math.comb(server_count, stored_count) > MAX_GROUP_LOSS_PROBABILITY
+
+
+def _is_loss_likely(server_count: int, lost_count: int, keeper_count: int, required: int) -> bool:
+    """Return whether a random loss of `lost_count` servers may leave under `required` keepers."""
+    lost_count = min(lost_count, server_count)
+    fatal_count = sum(  # hypergeometric
+        math.comb(server_count - lost_count, left) * math.comb(lost_count, keeper_count - left)
+        for left in range(min(required, keeper_count + 1))
+    )
+    limit = MAX_GROUP_LOSS_PROBABILITY if server_count > GROUP_SIZE else 0
+    return fatal_count / math.comb(server_count, keeper_count) > limit
 
 
 @lru_cache(maxsize=2 * GROUP_COUNT)

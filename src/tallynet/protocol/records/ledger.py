@@ -29,6 +29,7 @@ class Ledger:
     sum: Sum | None = None
     sum_checksum: int = 0  # `combine_checksums` of the batches in `sum`
     batches: tuple[Batch, ...] = ()  # those that are not in `sum`, oldest first; none is empty
+    summed_batches: tuple[Batch, ...] = ()  # their votes are erased, and their vote ids stay
     released: Mapping[int, PeerSet] = field(default_factory=dict)  # cells by height, until `Final`
 
     @property
@@ -111,7 +112,13 @@ def record_sum(ledger: Ledger, stored: Sum) -> Ledger:
     added_count = stored.batch_count - ledger.summed_batch_count
     added = (batch.checksum for batch in ledger.batches[:added_count])
     checksum = combine_checksums([ledger.sum_checksum, *added])
-    return replace(ledger, sum=stored, sum_checksum=checksum, batches=ledger.batches[added_count:])
+    return replace(
+        ledger,
+        sum=stored,
+        sum_checksum=checksum,
+        batches=ledger.batches[added_count:],
+        summed_batches=ledger.summed_batches + ledger.batches[:added_count],
+    )
 
 
 def add_batches(ledger: Ledger, batches: Iterable[Batch]) -> Ledger:
@@ -131,7 +138,13 @@ def release_votes(ledger: Ledger, height: int, abort: Abort) -> Ledger:
     emptied = Ledger(ledger.round_number, ledger.attempt + 1, released=released)
     if not abort.drops_sum:
         voters = ledger.summed_voters
-        emptied = replace(emptied, voters=voters, sum=ledger.sum, sum_checksum=ledger.sum_checksum)
+        emptied = replace(
+            emptied,
+            voters=voters,
+            sum=ledger.sum,
+            sum_checksum=ledger.sum_checksum,
+            summed_batches=ledger.summed_batches,
+        )
     return add_batches(emptied, batches)
 
 

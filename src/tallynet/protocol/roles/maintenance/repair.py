@@ -1,10 +1,10 @@
 """Background work that restores this peer's share of the network's data.
 
-That share is the labels of all final rounds; the fragments of retained rounds, and the vote ids of
-expired ones, that the chain assigns to it; and, after an outage, its cell's logs and fragments of
-the open round. While any of it may be missing from the fsynced disk, the status says so, and the
-removal of a server waits. An outbound-only peer has no share. What is proven lost is reported as
-lost, and is no longer missing.
+That share is the labels of all final rounds; the blobs of recorded sums, the fragments of votes
+that are in no sum yet, and the vote ids that the chain assigns to it; and, after an outage, its
+cell's logs and fragments of the open round. While any of it may be missing from the fsynced disk,
+the status says so, and the removal of a server waits. An outbound-only peer has no share. What is
+proven lost is reported as lost, and is no longer missing.
 """
 
 import math
@@ -34,9 +34,11 @@ from tallynet.protocol.roles.maintenance.missed_votes import MissedVotes
 from tallynet.protocol.roles.maintenance.repair_budget import TRANSFER_BYTES, RepairBudget
 from tallynet.protocol.roles.maintenance.repair_labels import LabelRepair
 from tallynet.protocol.roles.maintenance.repair_queue import Assignments, RepairQueue
+from tallynet.protocol.roles.maintenance.repair_sums import SumRepair
 from tallynet.protocol.roles.maintenance.repair_vote_ids import VoteIdRepair
 from tallynet.protocol.roles.maintenance.share_confirmations import ShareConfirmations
 from tallynet.protocol.roles.maintenance.silent_servers import SilentServers
+from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -70,6 +72,7 @@ class Repair:
         freshness: Freshness,
         labels: LabelStore,
         height_states: HeightStates,
+        blobs: BlobService,
         find_unreachable_peers: Callable[[], PeerSet],
     ) -> None:
         self._environment = environment
@@ -85,7 +88,9 @@ class Repair:
         self._height_states = height_states
         self._label_repair = LabelRepair(environment, disk, history, labels)
         self._vote_id_repair = VoteIdRepair(environment, disk, history, height_states)
-        self._backfills = (self._label_repair, self._vote_id_repair)
+        self._blobs = blobs
+        self._sum_repair = SumRepair(environment, disk, history, blobs)
+        self._backfills = (self._label_repair, self._sum_repair, self._vote_id_repair)
         self.confirmations = ShareConfirmations(environment, detector, disk, history)
         self.silent_servers = SilentServers(environment, detector, history, find_unreachable_peers)
         self._queue = RepairQueue(
@@ -117,15 +122,16 @@ class Repair:
         if round_number := self._vote_id_repair.find_missing_round():
             heights.append(self._history.list_heights(round_number).start)
         lacks_votes = any(height < self._handover_height for height in heights)
-        return lacks_votes or self._label_repair.find_missing_round() is not None
+        backfills = (self._label_repair, self._sum_repair)
+        return lacks_votes or any(item.find_missing_round() for item in backfills)
 
     @property
     def blocked_rounds(self) -> tuple[list[int], list[int]]:
         """The rounds whose labels, and whose listed votes, only a silent peer may still have."""
         heights = filter(self._queue.is_listed, self._blocked.keys() & self._queue.rounds.keys())
         retained = sorted({self._queue.rounds[height] for height in heights})
-        expired = self._vote_id_repair.list_blocked_rounds()
-        return self._label_repair.list_blocked_rounds(), expired + retained
+        others = self._vote_id_repair.list_blocked_rounds() + self._sum_repair.list_blocked_rounds()
+        return self._label_repair.list_blocked_rounds(), sorted({*others, *retained})
 
     @property
     def lost_rounds(self) -> tuple[list[int], list[int]]:
@@ -139,8 +145,11 @@ class Repair:
         rounds.update(  # their votes are coded against the lost labels
             number
             for number in (lost_round + 1 for lost_round in label_rounds)
-            if not history.find_reset_height(number, history.height)
+            if not (
+                history.find_reset_height(number, history.height) or history.find_final_sum(number)
+            )
         )
+        rounds.update(self._sum_repair.list_lost_rounds(), self._blobs.list_lost_rounds())
         return label_rounds, sorted(number for number in rounds if number in retained)
 
     def is_tally_lost(self, height: int) -> bool:
@@ -165,6 +174,7 @@ class Repair:
         self._await_lacking_holders(previous)
         self.silent_servers.handle_decisions()
         self._vote_id_repair.handle_decisions()
+        self._sum_repair.handle_decisions()
         self._lost = {height: keys for height, keys in self._lost.items() if self._is_kept(height)}
         self._lost_open = {}
         self._blocked = {h: key for h, key in self._blocked.items() if h in queue.rounds}

@@ -10,7 +10,10 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
+from tallynet.protocol.roles.maintenance.repair_budget import (
+    MIN_LINK_BYTES_PER_SECOND,
+    RepairBudget,
+)
 
 MAX_SCANNED_ROUND_COUNT = 1_000  # in one event
 
@@ -56,11 +59,11 @@ class Backfill(ABC):
             self._check_transfer(self._requested_round)
         if self._requested_round is None:
             number = self._find_unsearched_round() or self._find_round_to_retry()
-            if number is None or not self._budget.check_pause():
+            if number is None or not (self._budget.check_pause() and self._is_link_free()):
                 return
             self._requested_round = number
-        self._fetch_round(self._requested_round)
         self._budget.continue_transfer()
+        self._fetch_round(self._requested_round)
 
     @abstractmethod
     def _get_stop_round(self) -> int:
@@ -88,6 +91,24 @@ class Backfill(ABC):
     @abstractmethod
     def _list_unsynced_rounds(self) -> list[int]: ...
 
+    def _is_link_free(self) -> bool:
+        return True
+
+    def _end_transfer(self, number: int) -> None:  # noqa: B027
+        """Release what the transfer holds, whatever its result."""
+
+    def _continue_round(self, number: int, link_seconds: float) -> None:
+        """A part of the round has arrived, and has used the link for at most `link_seconds`."""
+        self._requested_round = None
+        self._budget.end_transfer(max_bytes=link_seconds * MIN_LINK_BYTES_PER_SECOND)
+        if number not in self._lost or self._has_round(number):
+            self._restart_round(number)
+
+    def _restart_round(self, number: int) -> None:
+        self._blocked.pop(number, None)
+        self._lost.pop(number, None)
+        self._cursor = min(self._cursor, number)
+
     def _check_transfer(self, number: int) -> None:
         is_fetched = self._has_round(number)
         silent = None if is_fetched else self._get_silent_sources(number)
@@ -98,6 +119,7 @@ class Backfill(ABC):
         self._lost.pop(number, None)
         self._requested_round = None
         self._budget.end_transfer()
+        self._end_transfer(number)
         if is_fetched:
             return
         self._retry_time = self._clock.now + self._timing.repair_interval_seconds

@@ -82,6 +82,9 @@ class RepairQueue:
         for number in reversed(range(max(retained.start, first_round), retained.stop)):
             for height in history.list_batch_heights(number):
                 self._add_height(height, number)
+        for height, number in list(self.rounds.items()):
+            if number in history.recorded_sums and not history.needs_votes(number, height):
+                self._remove_height(height)
         self._last_round, self._last_height = history.last_final_round, epoch.height
         self._view = view
 

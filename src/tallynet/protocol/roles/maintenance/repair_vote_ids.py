@@ -1,4 +1,4 @@
-"""A few of today's servers, its *archivists*, store the vote ids of each expired round."""
+"""A few of today's servers, the *archivists*, store the vote ids of a summed or expired batch."""
 
 from collections.abc import Iterator
 
@@ -25,8 +25,15 @@ class VoteIdRepair(Backfill):
         self._height_states = height_states
         self._unsynced_rounds: list[int] = []
         self._repairers = history.epoch.layout.repairers
+        self._sums = dict(history.recorded_sums)
+        self._first_round = history.first_retained_round
 
     def handle_decisions(self) -> None:
+        history, sums = self._history, self._history.recorded_sums
+        summed = (number for number, stored in sums.items() if self._sums.get(number) != stored)
+        for number in (*summed, *range(self._first_round, history.first_retained_round)):
+            self._restart_round(number)
+        self._sums, self._first_round = dict(sums), history.first_retained_round
         previous, current = self._repairers, self._history.epoch.layout.repairers
         self._repairers = current
         if current - previous:  # a server that was absent may have what the others lack
@@ -36,7 +43,7 @@ class VoteIdRepair(Backfill):
             self._cursor = 1
 
     def _get_stop_round(self) -> int:
-        return self._history.first_retained_round
+        return max(self._history.first_retained_round - 1, *self._sums, 0) + 1
 
     def _has_round(self, number: int) -> bool:
         return not self._find_missing_voters(number)
@@ -78,8 +85,14 @@ class VoteIdRepair(Backfill):
         """Return them by the height of their batch."""
         history, registered = self._history, self._history.epoch.registry.indices
         missing = {}
-        for batch in history.get_ledger(number).batches:
-            if self._index in iterate_archivists(history.epoch.layout, batch.height):
+        is_expired = number < history.first_retained_round
+        if not (is_expired or number in self._sums):
+            return {}
+        ledger = history.get_ledger(number)
+        for batch in ledger.summed_batches + (ledger.batches if is_expired else ()):
+            if not batch.is_recovered and self._index in iterate_archivists(
+                history.epoch.layout, batch.height
+            ):
                 stored = PeerSet.from_indices(read_vote_ids(self._disk, batch.height))
                 if voters := (batch.voters & registered) - stored:
                     missing[batch.height] = voters

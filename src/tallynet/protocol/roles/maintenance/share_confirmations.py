@@ -89,7 +89,11 @@ class ShareConfirmations:
     def handle_decisions(self) -> None:
         history, view = self._history, get_repair_view(self._history)
         first_round, abort_count = history.first_retained_round, _count_aborts(history.epoch)
-        self._assignments = {n: items for n, items in self._assignments.items() if n >= first_round}
+        self._assignments = {
+            number: items
+            for number, items in self._assignments.items()
+            if number >= first_round and history.find_final_sum(number) is None
+        }
         if (view, abort_count) != (self._view, self._abort_count):
             self._view, self._abort_count, self._first_height = view, abort_count, history.height
             self._confirmed_rounds, self._responders = {}, NO_PEERS

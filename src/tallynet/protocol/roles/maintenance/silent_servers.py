@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Mapping
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import get_repair_view
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -93,7 +94,9 @@ class SilentServers:
         self._cells = {
             (number, height): cells
             for (number, height), cells in self._cells.items()
-            if number >= first_round and height not in epoch.aborted_heights
+            if number >= first_round
+            and height not in epoch.aborted_heights
+            and not self._history.is_summed(number, height)
         }
         self._cache = None
 
@@ -137,7 +140,13 @@ class SilentServers:
             view = get_repair_view(self._history)
             epoch = self._history.epoch
             cells = self._cells | {(epoch.round_number, epoch.height): self._list_open_cells()}
+            summed_round = min(self._history.recorded_sums, default=None)
+            keepers = NO_PEERS
+            if summed_round is not None:
+                keepers = get_current_keepers(self._history).find_essential_keepers(silent)
             for number, height in sorted(cells):
+                if keepers and summed_round is not None and summed_round <= number:
+                    return summed_round, keepers
                 for cell in cells[number, height]:
                     if peers := cell.find_essential_peers(silent, view):
                         return number, peers

@@ -2,7 +2,7 @@
 
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Incarnations
-from tallynet.consensus.peer_set import NO_PEERS
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
@@ -19,6 +19,7 @@ class FreshnessProver:
         self.requests = FreshnessRequests(environment)
         self.confirmed = NO_PEERS  # at the bootstrap height: the peers that have a proof
         self.wiped = NO_PEERS  # a peer stays so for a height
+        self.restarted = NO_PEERS  # the acceptors whose process may have started during the height
         self.is_renewing = False
         self._epoch = epoch
         self._incarnations: dict[int, int] = {}  # by acceptor: that of its last request
@@ -38,6 +39,8 @@ class FreshnessProver:
         self._polled_number = self.requests.last_number
         incarnations = self.requests.collect_incarnations()
         self._incarnations.update(incarnations)
+        # A poll can confirm a process that does not answer it.
+        self.restarted |= PeerSet.from_indices(peer for peer, _ in incarnations)
         return incarnations if self._epoch.names_incarnations else ()
 
     def list_incarnations(self, leader: Leader, is_recovery: bool) -> Incarnations:
@@ -67,6 +70,7 @@ class FreshnessProver:
     ) -> None:
         """`responders` have accepted nothing, which proves that the height is undecided."""
         self.wiped |= responders.wiped
+        self.restarted |= responders.restarted | responders.wiped
         if is_complete and self.wiped:
             spare_count = self._epoch.layout.fleet_rule.count_spare(responders)
             self.is_renewing = 100 * len(self.wiped) >= RENEWAL_WIPED_PERCENT * spare_count

@@ -395,7 +395,7 @@ class Proposer:
             # A server that leaves with this decision may be one of the keepers.
             stored=()
             if collect_indices(plan.applied) & epoch.registry.servers
-            else self._folds.list_sums(),
+            else self._folds.list_sums(self._prover.restarted),
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,

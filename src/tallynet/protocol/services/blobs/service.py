@@ -26,7 +26,7 @@ from tallynet.protocol.services.blobs.store import BlobStore
 from tallynet.protocol.services.blobs.transfer_gate import TransferGate
 from tallynet.protocol.services.blobs.writer import BlobWriter
 
-MAX_ACTIVE_SEARCH_COUNT = 4  # each awaits at most 8 sources, and one blob's bytes
+MAX_ACTIVE_SEARCH_COUNT = 16  # each awaits at most 8 sources, and one blob's bytes
 
 
 @dataclass
@@ -43,7 +43,7 @@ class BlobService:
         detector: FailureDetector,
         disk: Disk,
         history: History,
-        is_link_busy: Callable[[], bool],
+        gate: TransferGate,
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -54,12 +54,13 @@ class BlobService:
         self._disk = disk
         self._history = history
         self.store = BlobStore(disk)
-        self.gate = TransferGate(environment, is_link_busy)
+        self.gate = gate
         self._writer = BlobWriter(environment, detector, history, self.gate)
         self._demands: dict[tuple[int, bytes], _Demand] = {}  # by round and blob hash
         # An ordered set of the last servers that had fragments. After many keepers have changed,
         # it saves a search through all servers for each further blob.
         self._suppliers: dict[int, None] = {}
+        self._scrub_time = self._clock.now
         self.handlers: dict[type, Callable[[int, Any], None]] = {
             StoreBlob: self._handle_store_request,
             BlobReceipt: self._writer.handle_receipt,
@@ -67,9 +68,9 @@ class BlobService:
             BlobReply: self._handle_reply,
         }
 
-    def store_blob(self, round_number: int, data: bytes) -> bool:
+    def store_blob(self, round_number: int, data: bytes, is_urgent: bool = False) -> bool:
         """Return whether enough keepers have fsynced `data` for a decision to name it."""
-        return self._writer.store_blob(round_number, data)
+        return self._writer.store_blob(round_number, data, is_urgent)
 
     def fetch_blob(
         self, round_number: int, blob_hash: bytes, permission: TallyPermission | None = None
@@ -93,11 +94,22 @@ class BlobService:
         demand = self._demands.get((round_number, blob_hash))
         return None if demand is None else demand.search.silent_sources
 
+    def list_lost_rounds(self) -> set[int]:
+        """Return the rounds of the demanded blobs that every server has answered to lack."""
+        failures = ((key, demand.search.silent_sources) for key, demand in self._demands.items())
+        return {number for (number, _), silent in failures if silent is not None and not silent}
+
     def discard_search(self, round_number: int, blob_hash: bytes) -> None:
         self._demands.pop((round_number, blob_hash), None)
 
     def check_timeouts(self) -> None:
         self._writer.check_timeouts()
+        if self._clock.now >= self._scrub_time:  # it waits for another component's check
+            self._scrub_time = self._clock.now + self._timing.heartbeat_interval_seconds
+            history = self._history
+            self.store.verify_next_row(
+                range(history.first_retained_round, history.epoch.round_number + 1)
+            )
         active_count = 0
         for key, demand in list(self._demands.items()):
             if self._clock.now >= demand.expiry:
@@ -125,7 +137,8 @@ class BlobService:
         history, key = self._history, (request.round_number, request.blob_hash)
         if history.first_retained_round <= request.round_number <= history.epoch.round_number:
             self.store.write_fragments(*key, request.fragments)
-            receipt = BlobReceipt(history.height, *key, tuple(request.fragments))
+            indices = self.store.list_indices(request.round_number).get(request.blob_hash, ())
+            receipt = BlobReceipt(history.height, *key, tuple(sorted(indices)))
             self._disk.call_after_sync(lambda: self._outbox.send_message(sender, receipt))
 
     def _handle_request(self, sender: int, request: BlobRequest) -> None:

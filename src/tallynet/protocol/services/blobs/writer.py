@@ -1,4 +1,8 @@
-"""Sends blobs to their keepers. A substitute gets the share of one that does not answer."""
+"""Sends blobs to their keepers. A substitute gets the share of one that does not answer.
+
+No keeper repairs a blob before a decision records it. So a receipt counts only at its own height,
+at which the proposer's polls reveal each keeper that may have lost its disk since.
+"""
 
 from dataclasses import dataclass, field
 
@@ -20,7 +24,7 @@ from tallynet.protocol.records.blob import (
 from tallynet.protocol.services.blobs.transfer_gate import TransferGate
 
 # No further share is sent while this much is unanswered, so a vote waits behind little of it.
-WINDOW_BYTES = 64_000
+WINDOW_BYTES = 32_000
 
 
 @dataclass(eq=False)
@@ -29,8 +33,9 @@ class _Write:
     data: bytes
     blob_hash: bytes
     retries: Retries
+    is_urgent: bool  # it does not yield to the open round
     expiry: float = 0.0
-    receipts: dict[int, set[int]] = field(default_factory=dict)  # fragment indices by server
+    receipts: dict[int, BlobReceipt] = field(default_factory=dict)  # the last of each server
     # The heights at which enough keepers, and all of them, were found to have their shares.
     stored_height: int = 0
     complete_height: int = 0
@@ -52,11 +57,13 @@ class BlobWriter:
         self._gate = gate
         self._writes: dict[tuple[int, bytes], _Write] = {}  # by round and data
 
-    def store_blob(self, round_number: int, data: bytes) -> bool:
+    def store_blob(self, round_number: int, data: bytes, is_urgent: bool) -> bool:
         """Return whether enough of this height's keepers have fsynced `data`. Repeat until then."""
         assert len(data) <= MAX_BLOB_BYTES
         if (write := self._writes.get((round_number, data))) is None:
-            write = _Write(round_number, data, hash_blob(data), self._detector.create_retries())
+            write = _Write(
+                round_number, data, hash_blob(data), self._detector.create_retries(), is_urgent
+            )
             self._writes[round_number, data] = write
             self._clock.schedule_check(self._clock.now)
         write.expiry = self._clock.now + self._timing.demand_lease_seconds
@@ -67,33 +74,30 @@ class BlobWriter:
     def handle_receipt(self, sender: int, receipt: BlobReceipt) -> None:
         for write in self._writes.values():
             if (write.round_number, write.blob_hash) == (receipt.round_number, receipt.blob_hash):
-                write.receipts.setdefault(sender, set()).update(receipt.indices)
+                write.receipts[sender] = receipt
                 self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
         now, height = self._clock.now, self._history.height
         self._writes = {key: write for key, write in self._writes.items() if now < write.expiry}
         writes = [write for write in self._writes.values() if write.complete_height != height]
-        if not writes or not self._gate.check_gate():
-            return
-        self._clock.schedule_tick()
+        if writes and not self._gate.check_gate():
+            writes = [write for write in writes if write.is_urgent]
         free_bytes = WINDOW_BYTES
         for write in writes:
+            self._clock.schedule_tick()
             if free_bytes > 0:
                 free_bytes = self._advance_write(write, free_bytes)
 
     def _advance_write(self, write: _Write, free_bytes: int) -> int:
         """Send the shares that fit into `free_bytes`, and return what is left of those."""
         height = self._history.height
+        confirmed = {p: item.indices for p, item in write.receipts.items() if item.height >= height}
         shares = get_current_keepers(self._history).assign_shares(
             get_blob_group(write.blob_hash),
-            lambda peer: peer in write.receipts or self._detector.watch_peer(peer),
+            lambda peer: peer in confirmed or self._detector.watch_peer(peer),
         )
-        pending = [
-            peer
-            for peer, indices in shares.items()
-            if not covers_indices(write.receipts.get(peer, ()), indices)
-        ]
+        pending = [p for p in shares if not covers_indices(confirmed.get(p, ()), shares[p])]
         if self._is_sufficient(len(shares) - len(pending), len(shares)):
             if write.stored_height != height:
                 self._clock.schedule_check(self._clock.now)  # for the caller of `store_blob`
@@ -103,12 +107,18 @@ class BlobWriter:
             if not self._detector.watch_peer(peer):  # its receipt is for another share
                 write.receipts.pop(peer, None)
             elif free_bytes > 0:
-                if write.retries.should_transmit((peer, shares[peer]), peer):
-                    fragments = encode_blob(write.data, shares[peer])
-                    message = StoreBlob(height, write.round_number, write.blob_hash, fragments)
-                    self._outbox.send_message(peer, message)
-                free_bytes -= count_share_bytes(len(write.data), shares[peer])
+                free_bytes -= self._send_share(write, peer, shares[peer])
         return free_bytes
+
+    def _send_share(self, write: _Write, peer: int, indices: tuple[int, ...]) -> int:
+        """Return the bytes that are unanswered. A share of an earlier height is only confirmed."""
+        height, receipt = self._history.height, write.receipts.get(peer)
+        is_query = receipt is not None and covers_indices(receipt.indices, indices)
+        if write.retries.should_transmit((peer, height if is_query else indices), peer):
+            fragments = {} if is_query else encode_blob(write.data, indices)
+            message = StoreBlob(height, write.round_number, write.blob_hash, fragments)
+            self._outbox.send_message(peer, message)
+        return 0 if is_query else count_share_bytes(len(write.data), indices)
 
     def _is_sufficient(self, stored_count: int, keeper_count: int) -> bool:
         """Otherwise the few servers that this peer reaches would have the only copies."""

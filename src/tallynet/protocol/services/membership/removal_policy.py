@@ -15,6 +15,7 @@ from typing import NamedTuple
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders, count_decision_quorum
 from tallynet.formatting import format_count, format_peers
+from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import RecentRemovals, count_recent_removals
 from tallynet.protocol.genesis import Member, Removal, Settings
@@ -158,9 +159,12 @@ class RemovalPolicy:
 
     def _has_enough_keepers(self, peers: PeerSet) -> bool:
         """As many may be missing as holders when a vote is admitted: none of 11, or 8 of 96."""
+        groups = [self._keepers, self._keepers & self._epoch.layout.repairers]
+        if self._epoch.layout.leaving and self._history.recorded_sums:
+            shares = get_current_keepers(self._history).groups
+            groups += [self._keepers & PeerSet.from_indices(item) for item in shares]
         return bool(self._keepers) and all(
-            len(peers & group) >= count_required_fragments(len(group))
-            for group in (self._keepers, self._keepers & self._epoch.layout.repairers)
+            len(peers & group) >= count_required_fragments(len(group)) for group in groups
         )
 
     def _has_most_servers(self, peers: PeerSet, pending: PeerSet) -> bool:

@@ -7,6 +7,8 @@ their keepers. The next decision records it. See journal/decisions/folds.md.
 import math
 from collections import Counter
 
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.chain.current_keepers import are_receipts_reliable
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.batch import Sum
@@ -57,8 +59,13 @@ class FoldDriver:
         """Whether the sum of a final round has waited long enough for a decision."""
         return self._clock.check_deadline(self._recording_time)
 
-    def list_sums(self) -> tuple[Sum, ...]:
-        """Return the stored sums that this height's decision may record."""
+    def list_sums(self, restarted: PeerSet) -> tuple[Sum, ...]:
+        """Return the stored sums that this height's decision may record.
+
+        `restarted` has each server whose process may have started during this height.
+        """
+        if self._sums and not are_receipts_reliable(self._history, restarted):
+            return ()
         return tuple(stored for _, stored in sorted(self._sums.items()))
 
     def demand_open_sum(self) -> None:
@@ -139,4 +146,5 @@ class FoldDriver:
         return True
 
     def _store_manifest(self, manifest: Manifest) -> bool:
-        return self._blobs.store_blob(manifest.round_number, encode_value(manifest))
+        """It is small, and a decision before its receipts would void those of every part."""
+        return self._blobs.store_blob(manifest.round_number, encode_value(manifest), is_urgent=True)

@@ -185,15 +185,12 @@ class HeightStates:
     ) -> PagedTally | None:
         """Return rows of a final round's tally, or demand them and return None.
 
-        Without a recorded sum, or if none of its keepers answers, the votes are counted again.
+        Without a recorded sum, the votes are counted again.
         """
         ledger = self._history.get_ledger(round_number)
         if ledger.sum is not None and not ledger.batches:
             tally = self.stored_sums.demand_rows(ledger.sum, start, stop, permission)
-            if isinstance(tally, PagedTally):
-                return tally
-            if tally.silent_sources is None:
-                return None
+            return tally if isinstance(tally, PagedTally) else None
         decision, final = self._history.get_final(round_number)
         runner = self._get_runner(decision.height, None)
         return (

@@ -22,8 +22,8 @@ MAX_LOADING_PART_COUNT = 8  # for each read: those that are being fetched or dec
 class BlobStore(Protocol):
     """Each call is a poll, which the caller repeats in its checks until it succeeds."""
 
-    def store_blob(self, round_number: int, data: bytes) -> bool:
-        """Return whether enough keepers have fsynced it."""
+    def store_blob(self, round_number: int, data: bytes, is_urgent: bool = False) -> bool:
+        """Return whether enough keepers have fsynced it. An urgent one yields to no round."""
 
     def fetch_blob(
         self, round_number: int, blob_hash: bytes, permission: TallyPermission | None

@@ -88,6 +88,12 @@ class VoteStore:
         return self.custody.is_listed and self.epoch.round_number >= first_round
 
     @property
+    def _is_archived(self) -> bool:
+        """Whether archivists store the vote ids, since no repair of the votes copies them."""
+        history, number = self._history, self.epoch.round_number
+        return number < history.first_retained_round or history.is_summed(number, self.epoch.height)
+
+    @property
     def fragments(self) -> Mapping[VoteKey, Mapping[int, Location]]:
         """The stored ones, by vote and then by fragment index."""
         return self.fragment_store.locations
@@ -146,7 +152,9 @@ class VoteStore:
         self.fragment_store.add_fragments(fragments)
 
     def save_fragments(self) -> None:
-        self.fragment_store.save_fragments()
+        """Fragments that arrive after the decision that has erased their height stay in memory."""
+        if self._history.needs_votes(self.epoch.round_number, self.epoch.height):
+            self.fragment_store.save_fragments()
 
     def request_connections(self, cell: Cell, voters: PeerSet) -> None:
         self._connections.request_connections(self.epoch, cell, voters)
@@ -387,7 +395,7 @@ class VoteStore:
         cells = self.epoch.layout.cells
         if (row := self._disk.read_row(self._build_key(cell_index))) is not None:
             return decode_value(row, Admissions)
-        if self.epoch.round_number < self._history.first_retained_round:
+        if self._is_archived:
             return read_archived_set(self._disk, self.epoch.height, cells[cell_index])
         return None
 
@@ -396,12 +404,11 @@ class VoteStore:
             return False
         if batch.closed_set_checksums[cell_index] == compute_closed_set_checksum(closed_set):
             return False
-        # The ids of removed voters are erased when their round expires, which voids the checksum.
+        # The ids of removed voters are not archived, which voids the checksum.
         counted = batch.voters & self.epoch.layout.cells[cell_index].voters
         registered = counted & self._history.epoch.registry.indices
-        is_expired = self.epoch.round_number < self._history.first_retained_round
         voters = PeerSet.from_indices(closed_set)
-        return not (is_expired and registered <= voters <= counted and voters != counted)
+        return not (self._is_archived and registered <= voters <= counted and voters != counted)
 
     def _build_key(self, cell_index: int) -> Key:
         return Key(Table.CLOSED_SET, self.epoch.height, cell_index.to_bytes(8))

@@ -1,0 +1,47 @@
+"""What the fsynced disks have of the sums that decisions have recorded."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from tallynet.protocol.interface import Table
+from tallynet.protocol.records.batch import Sum
+from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX, rebuild_blob
+from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.records.manifest import Manifest
+from tallynet.protocol.records.serialization import decode_value
+from tallynet.simulation.simulation import Simulation
+
+
+def find_recorded_sum(simulation: Simulation, round_number: int) -> Sum | None:
+    return simulation.chain.get_ledger(round_number).sum
+
+
+def list_unsummed_batches(simulation: Simulation, round_number: int) -> dict[int, Admissions]:
+    """Return the votes of a final round that the disks must still have, by height."""
+    heights = {batch.height for batch in simulation.chain.get_ledger(round_number).batches}
+    batches = simulation.promises.rounds[round_number].batches
+    return {height: votes for height, votes in batches.items() if height in heights}
+
+
+def read_blob_indices(
+    simulation: Simulation, stored: Sum, peers: Iterable[int]
+) -> list[dict[int, set[int]]] | None:
+    """Return the fragment indices by peer, for each blob. None if a blob cannot be rebuilt.
+
+    A whole copy counts as the data fragments.
+    """
+    fragments: dict[bytes, dict[int, bytes]] = defaultdict(dict)
+    indices: dict[bytes, dict[int, set[int]]] = defaultdict(lambda: defaultdict(set))
+    for peer in peers:
+        rows = simulation.nodes[peer].storage.read_rows(Table.BLOB, stored.round_number)
+        for name, data in rows.items():
+            blob_hash, index = name[:-1], name[-1]
+            fragments[blob_hash][index] = data
+            is_whole = index == WHOLE_INDEX
+            indices[blob_hash][peer].update(range(DATA_FRAGMENT_COUNT) if is_whole else [index])
+    if (encoded := rebuild_blob(stored.manifest_hash, fragments[stored.manifest_hash])) is None:
+        return None
+    hashes = [item for part in decode_value(encoded, Manifest).parts for item in part.blob_hashes]
+    if any(rebuild_blob(item, fragments[item]) is None for item in hashes):
+        return None
+    return [indices[item] for item in (stored.manifest_hash, *hashes)]
