@@ -58,7 +58,16 @@ def test_network_keeps_its_rounds_and_continues_without_their_labels(
     network, survivors = create_network(3, 3), range(survivor_count)
     client = network.clients[0]
     digests = [client.get_record(round_number).labels_digest for round_number in (1, 2, 3)]
+    height = client.get_record(lost_round).height
     network.stop_peers(range(3))
+    # From its stored tally or from its votes, the labels of a round would be elected again.
+    for index in survivors:
+        for key in (
+            Key(Table.BLOB, lost_round),
+            Key(Table.VOTE, lost_round),
+            Key(Table.FRAGMENT, height),
+        ):
+            damage_row(network.get_path(index) / "state", key)
     lose_labels(network, survivors, lost_round)
     if survivor_count < 3:
         network.check_stall(survivors)
