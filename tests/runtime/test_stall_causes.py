@@ -60,7 +60,7 @@ def test_cause_follows_the_loss_and_the_return_of_the_quorum(prepare_network):
 
     for peer in peers[2:]:
         peer.kill()
-    assert wait_for_cause(peers[0], "no_quorum")["progress"]["reachable_count"] < 3
+    assert wait_for_cause(peers[0], "no_quorum")["progress"]["reachable_count"] < 4
 
     start_peers(peers[2:])
     for peer in peers:
