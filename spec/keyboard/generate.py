@@ -98,7 +98,7 @@ def list_round_cases(task, paths):
     """All phones learn the same rounds. The cases have the votes and suggestions of the first."""
     texts, log, previous = [read_private_text(task, path) for path in paths], LabelLog(), None
     for number in ROUNDS:
-        if is_gap := number > 1 and previous.round < number - 1:
+        if number > 1 and previous.round < number - 1:
             no_labels = np.full(task.probe_count, -1, np.int8)
             previous = LostRound(number - 1, no_labels, no_labels)
             log = log.append_rounds(task, None, [previous])
@@ -111,7 +111,7 @@ def list_round_cases(task, paths):
             number, tally.compute_labels(None, 3), tally.compute_count_exponents(None, 3)
         )
         log, previous = log.append_rounds(task, previous, [result]), result
-        case = {"case": number, **({} if is_gap else {"vote": votes[0]})}
+        case = {"case": number, "vote": votes[0]}
         case |= {"labels": result.labels, "exponents": result.count_exponents}
         if number in SUGGESTION_ROUNDS:
             for index, query in enumerate(QUERIES):

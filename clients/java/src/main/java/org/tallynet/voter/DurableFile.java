@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A checksummed file that is replaced atomically, and is locked while it is open. */
-final class DurableFile implements Closeable {
+public final class DurableFile implements Closeable {
     // Closing any descriptor of a file releases the process's POSIX lock on it, so a second
     // thread must be refused before it opens the lock file.
     private static final Set<Path> OPEN_PATHS =
@@ -30,7 +30,7 @@ final class DurableFile implements Closeable {
         this.path = path;
     }
 
-    static DurableFile open(File directory, String name) throws IOException {
+    public static DurableFile open(File directory, String name) throws IOException {
         if (!directory.isDirectory()) {
             syncDirectory(Files.createDirectories(directory.toPath()).toRealPath().getParent());
         }
@@ -58,7 +58,7 @@ final class DurableFile implements Closeable {
     }
 
     /** Returns null if the file does not exist. */
-    byte[] readContent() throws IOException {
+    public byte[] readContent() throws IOException {
         byte[] bytes;
         try {
             bytes = Files.readAllBytes(path);
@@ -76,7 +76,7 @@ final class DurableFile implements Closeable {
         return content;
     }
 
-    void replaceContent(byte[] content) throws IOException {
+    public void replaceContent(byte[] content) throws IOException {
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         Files.deleteIfExists(temporaryPath);
         Files.createFile(

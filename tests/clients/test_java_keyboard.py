@@ -1,0 +1,45 @@
+"""The Java keyboard votes and suggests as the Python one does."""
+
+import numpy as np
+
+from tallynet.learning.keyboard.learner import Keyboard
+from tallynet.learning.learner import RoundLabels
+from tallynet.voter_protocol.statements import Task
+from tests.clients import mock_network
+from tests.clients.java import run_program
+from tests.clients.phones import JavaPhone
+from tests.docs.support import REPOSITORY_ROOT
+from tests.learning.keyboard.support import create_keyboards, create_task, run_rounds, write_file
+
+
+def test_keyboard_passes_the_test_vectors(java_command):
+    directory = REPOSITORY_ROOT / "spec/keyboard"
+    output = run_program([*java_command, "org.tallynet.keyboard.KeyboardVectors", directory])
+    assert int(output) > 100
+
+
+def test_phone_votes_like_a_python_keyboard_and_learns_the_fleets_slang(
+    tmp_path, monkeypatch, network, java_command, run_java_phone
+):
+    task = create_task(tmp_path)
+    results = run_rounds(create_keyboards(tmp_path, task, ["see you at dinner, Bob\n" * 2] * 3), 3)
+    network_task = Task(task.probe_count, task.class_count, task.compute_digest())
+    monkeypatch.setattr(mock_network, "TASK", network_task)
+    monkeypatch.setattr(mock_network, "generate_vector", lambda number: results[number - 1].labels)
+    phone = JavaPhone(tmp_path / "phone", network_task, java_command, run_java_phone)
+    network.enroll_phone(phone)
+    task.write_file(phone.directory / "shared.task")
+    text = "That was bonkers! My password is Quenvark!92\nsee you at noon\n" * 2
+    keyboard, previous = Keyboard(task, write_file(phone.directory, "messages.txt", text)), None
+    command = [*java_command, "KeyboardPhone", phone.directory]
+
+    for number in (1, 2, 3, 4):
+        assert run_program(command) == "VOTED\n"
+        np.testing.assert_array_equal(network.votes[number], keyboard.create_vote(previous))
+        if number < 4:
+            network.decide_round(number, is_final=True)
+            result = RoundLabels(number, *network.labels[number])
+            keyboard.learn_rounds(previous, [result])
+            previous = result
+    words = run_program([*command, "at dinner", "b"]).split()
+    assert words == next(keyboard.suggest_words(["at dinner"], 3, "b")) and "Bob" in words
