@@ -40,6 +40,7 @@ class Phone:
         self.server_list = ServerList.decode_record(Signed.decode_record(server_list).statement)
         self.labels = {}  # by round
         self.results = {}
+        self.server_offset = index  # of the listed server that it asks next
 
     def build_signed_request(self, name, statement, **sections):
         body = Body(signed=Signed.sign_statement(statement, self.index, self.key), **sections)

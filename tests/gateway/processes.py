@@ -8,11 +8,14 @@ import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from msgspec.structs import replace
 
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.launcher import start_cluster
 from tallynet.cluster.processes import stop_cluster
 from tallynet.cluster.roster import ANY_HOST, RosterEntry, build_loopback_roster
+from tallynet.demo.network import MINORITY_HOST, move_listener
+from tallynet.demo.proxy import run_proxies
 from tallynet.protocol.genesis import Settings
 from tallynet.voter_protocol.keys import derive_signing_key
 from tallynet.voter_protocol.statements import FinalResult, Task
@@ -55,13 +58,16 @@ def send_request(phone, server, request):
 
 
 def send_with_failover(phone, build_request, is_done=lambda _: True):
-    deadline, step = time.monotonic() + HANG_TIMEOUT_SECONDS, phone.index
+    deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
     while True:
-        servers, step = phone.server_list.servers, step + 1
-        reply = send_request(phone, servers[step % len(servers)], build_request(phone))
+        servers = phone.server_list.servers
+        reply = send_request(
+            phone, servers[phone.server_offset % len(servers)], build_request(phone)
+        )
         if reply.code not in RETRIED_CODES and is_done(reply):
             return reply
         assert time.monotonic() < deadline, reply
+        phone.server_offset += reply.code in RETRIED_CODES
         time.sleep(0.1)
 
 
@@ -126,17 +132,27 @@ class Network:
 
 
 @contextlib.contextmanager
-def create_network(directory, server_count, phone_count, has_gateways=True, **settings):
-    """No server runs yet. Each takes three ports, of which there are 31."""
+def create_network(
+    directory, server_count, phone_count, has_gateways=True, minority=(), **settings
+):
+    """No server runs yet. Each takes three ports of 31, and a fourth if there is a `minority`.
+
+    `Network.proxies` can cut the servers of `minority` off from the others, but not from phones.
+    """
     defaults = {"probe_count": PROBE_COUNT, "class_count": CLASS_COUNT}
     defaults["straggler_timeout_seconds"] = HANG_TIMEOUT_SECONDS
-    with reserve_ports() as ports:
+    with reserve_ports() as ports, contextlib.ExitStack() as resources:
         roster = build_loopback_roster(server_count, ports[0], ports[server_count])
+        for index in minority:
+            roster[index] = replace(roster[index], host=MINORITY_HOST)
         roster += [RosterEntry(ANY_HOST, 1, 1, intermittent=True)] * phone_count
         gateway_ports = ports[2 * server_count :]
         first_port = gateway_ports[0] if has_gateways else None
         cluster = create_cluster(directory, roster, Settings(**defaults | settings), first_port)
-        try:
-            yield Network(cluster, server_count, gateway_ports[server_count * has_gateways :])
-        finally:
-            stop_cluster(cluster)
+        network = Network(cluster, server_count, gateway_ports[server_count * has_gateways :])
+        if minority:
+            paths = map(network.get_path, network.servers)
+            routes = list(map(move_listener, paths, network.spare_ports))
+            network.proxies = resources.enter_context(run_proxies(routes))
+        resources.callback(stop_cluster, cluster)
+        yield network

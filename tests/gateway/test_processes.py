@@ -22,6 +22,7 @@ from tests.gateway.processes import (
     create_network,
     finish_round,
     send_from_all,
+    send_request,
     send_with_failover,
     submit_phone_votes,
 )
@@ -42,25 +43,27 @@ def run_round(network, round_number, servers, phones, between=lambda: None):
     assert np.array_equal(actual, compute_expected_counts(round_number, participants))
 
 
-def test_rounds_are_exact_while_servers_are_killed_paused_and_wiped(tmp_path):
-    with create_network(tmp_path, server_count=7, phone_count=20) as network:
+def test_rounds_are_exact_while_servers_are_killed_cut_off_and_wiped(tmp_path):
+    with create_network(tmp_path, server_count=7, phone_count=20, minority=[6]) as network:
         servers, phones = network.servers, network.phones
         network.start_servers(servers)
         run_round(network, 1, servers, phones[1:])
 
-        leader = network.clients[0].get_status().cell_leader
-        paused = next(index for index in servers if index != leader)
-        running = [index for index in servers if index not in (leader, paused)]
+        killed = network.clients[0].get_status().cell_leader % 6
+        running = [index for index in servers if index not in (killed, 6)]
 
         def fail_servers():
-            network.kill_server(leader)
-            network.get_process(paused).suspend()
+            network.kill_server(killed)
+            network.proxies.cut_network()
 
         run_round(network, 2, running, phones, fail_servers)
-        network.get_process(paused).resume()
-        shutil.rmtree(network.get_path(leader) / "state")
-        run_round(network, 3, servers, phones, lambda: network.start_servers([leader]))
-        wait_until(lambda: "tallynet_gateway_signing 1" in network.clients[leader].get_metrics())
+        phone = phones[0]
+        reply = send_request(phone, phone.server_list.servers[6], phone.build_confirmation(1))
+        assert reply.code == "unavailable"
+        network.proxies.heal_network()
+        shutil.rmtree(network.get_path(killed) / "state")
+        run_round(network, 3, servers, phones, lambda: network.start_servers([killed]))
+        wait_until(lambda: "tallynet_gateway_signing 1" in network.clients[killed].get_metrics())
         metrics = network.clients[running[0]].get_metrics()
         assert 'gateway_request_seconds_count{route="PUT /v1/vote",status="200"}' in metrics
 

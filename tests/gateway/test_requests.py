@@ -97,7 +97,12 @@ def list_invalid_requests(fleet):
         "round_not_open": [fleet.build_vote(phone, 3)],
         "wrong_task": [fleet.build_vote(phone, 2, task=replace(TASK, task_digest="other"))],
         "other_result": [phone.build_confirmation(1, bytes(32))],
-        "too_large": [change_transfer(size=2**30)],
+        "too_large": [
+            change_transfer(size=2**30),
+            edit_body(
+                vote, signed=lambda old: Signed(old.statement + bytes(4_096), old.signatures)
+            ),
+        ],
         "unavailable": [edit_query(state, list="2"), phone.build_confirmation(2, bytes(32))],
     }
 

@@ -5,11 +5,13 @@ from random import Random
 import pytest
 from msgspec.structs import asdict, replace
 
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import KEYFRAME_INTERVAL
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, WriteBatch
 from tallynet.protocol.messages.gateway import SignatureReply
 from tallynet.protocol.records.decision import Abort
+from tallynet.protocol.roles.gateway.vote_id_index import INDEXED_ROUND_COUNT
 from tallynet.voter_protocol.certificates import is_contradiction, is_receipt_violated
 from tallynet.voter_protocol.statements import (
     NO_VOTE_ID,
@@ -373,7 +375,7 @@ def test_recovered_network_signs_nothing_until_a_list_names_the_open_round():
         assert fleet.send_request(phone, 0, phone.build_confirmation(1)).code == expected_code
 
 
-def test_vote_ids_outlast_checkpoints_and_stored_sums():
+def test_vote_ids_outlast_checkpoints_and_stored_sums(monkeypatch):
     fleet = Fleet(phone_count=30)
     receipts = fleet.submit_votes(fleet.phones[:10], 1)
     request_checkpoint(fleet.simulation)
@@ -383,10 +385,22 @@ def test_vote_ids_outlast_checkpoints_and_stored_sums():
     fleet.advance_time(900)
     participations = fleet.confirm_result(fleet.phones[:10], 1)
     assert [item.vote_id for item in participations] == [item.vote_id for item in receipts]
+    monkeypatch.delattr(History, "find_batch")  # each batch has been searched for once
+    assert all(item.vote_id != NO_VOTE_ID for item in fleet.confirm_result(fleet.phones, 1))
+
+
+def test_old_round_has_participations_without_vote_ids():
+    fleet = Fleet()
+    for round_number in range(1, INDEXED_ROUND_COUNT + 2):
+        fleet.run_round(round_number)
+    phone = fleet.phones[0]
+    old, recent = (fleet.confirm_result([phone], round_number)[0] for round_number in (1, 2))
+    assert old.is_counted and old.vote_id == NO_VOTE_ID != recent.vote_id
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1)).code == "round_closed"
 
 
 def test_lost_labels_are_reported_and_can_be_skipped():
-    fleet = Fleet()
+    fleet = Fleet(retained_round_count=2)  # otherwise the stored tally restores them
     for round_number in range(1, KEYFRAME_INTERVAL + 1):
         fleet.run_round(round_number)
     fleet.simulation.stop_peers(fleet.servers)

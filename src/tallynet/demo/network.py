@@ -49,11 +49,11 @@ def create_network(
     settings = replace(task.create_settings(), straggler_timeout_seconds=TIMEOUT_SECONDS / 2)
     cluster = create_cluster(directory, roster, settings)
     proxied_peers = cluster.peers if has_partition else ()
-    routes = [_move_listener(cluster.get_peer_directory(p), ports.pop()) for p in proxied_peers]
+    routes = [move_listener(cluster.get_peer_directory(p), ports.pop()) for p in proxied_peers]
     return cluster, routes
 
 
-def _move_listener(peer_directory: Path, listen_port: int) -> Route:
+def move_listener(peer_directory: Path, listen_port: int) -> Route:
     """Make the peer listen on `listen_port`, so that a proxy can take its registered port."""
     config = load_peer_config(peer_directory)
     write_document(peer_directory / CONFIG_NAME, replace(config, listen_port=listen_port))

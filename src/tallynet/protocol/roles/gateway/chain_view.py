@@ -7,6 +7,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.roles.gateway.answers import RefusalError
+from tallynet.protocol.roles.gateway.vote_id_index import VoteIdIndex
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.voter_protocol.bodies import Status
 from tallynet.voter_protocol.certificates import Signed
@@ -26,6 +27,7 @@ from tallynet.voter_protocol.statements import (
 )
 
 CACHED_ROUND_COUNT = 16
+MAX_STATEMENT_BYTES = 4_096  # a confirmation is forwarded to every signer, unknown fields included
 
 _Request = TypeVar("_Request", Vote, Confirmation)
 
@@ -39,7 +41,7 @@ class ChainView:
         self.task = Task(settings.probe_count, settings.class_count, settings.task_digest)
         self._history = history
         self._finality = finality
-        self._states = states
+        self.vote_ids = VoteIdIndex(history, states)
         # A decision grows with the fleet, so no request may decode or hash one.
         self.get_decision_hash = lru_cache(CACHED_ROUND_COUNT)(self._compute_decision_hash)
         self._get_result = lru_cache(CACHED_ROUND_COUNT)(self._build_result)
@@ -63,6 +65,8 @@ class ChainView:
 
     def verify_request(self, signed: Signed, statement_type: type[_Request]) -> _Request:
         """Raise `RefusalError` or `FormatError` unless a registered phone has signed it."""
+        if len(signed.statement) > MAX_STATEMENT_BYTES:
+            raise RefusalError("too_large", f"the statement exceeds {MAX_STATEMENT_BYTES} bytes")
         statement = statement_type.decode_record(signed.statement)
         self.check_network(statement)
         self.check_not_revoked(voter := statement.voter)
@@ -92,7 +96,7 @@ class ChainView:
         """Return that of a listed voter, once its vote id is here. The round may be any."""
         if round_number > self._history.epoch.round_number:
             return None
-        if (vote_id := self._fetch_vote_id(round_number, voter)) in (None, NO_VOTE_ID):
+        if (vote_id := self.vote_ids.fetch_vote_id(round_number, voter)) in (None, NO_VOTE_ID):
             return None
         assert vote_id is not None
         attempt = self._history.get_ledger(round_number).attempt
@@ -100,7 +104,7 @@ class ChainView:
 
     def fetch_participation(self, round_number: int, voter: int) -> Participation | None:
         """Return None while the vote id is being fetched."""
-        if (vote_id := self._fetch_vote_id(round_number, voter)) is None:
+        if (vote_id := self.vote_ids.fetch_vote_id(round_number, voter)) is None:
             return None
         return Participation(
             self.server_list.network_id,
@@ -111,21 +115,6 @@ class ChainView:
             self.is_listed(round_number, voter),
             vote_id,
         )
-
-    def _fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
-        """Return `NO_VOTE_ID` if the voter is not listed, or its id is expired, lost or short."""
-        history = self._history
-        if round_number < history.first_retained_round:
-            return NO_VOTE_ID
-        if (batch := history.find_batch(round_number, voter)) is None:
-            return NO_VOTE_ID
-        vote_ids = batch.vote_ids or None
-        if vote_ids is None:
-            store = self._states.get_store(batch.height)
-            if (vote_ids := store.fetch_closed_set(cell := store.get_voter_cell(voter))) is None:
-                return NO_VOTE_ID if store.has_search_ended(cell) else None
-        vote_id = vote_ids.get(voter, b"")  # that of a removed voter is erased
-        return vote_id if len(vote_id) == len(NO_VOTE_ID) else NO_VOTE_ID
 
     def _compute_decision_hash(self, round_number: int) -> bytes:
         if round_number == 0:

@@ -106,8 +106,8 @@ class PhoneVotes:
     def _send_requests(self, subject: Subject) -> None:
         pending, epoch = self._pending[subject], self._history.epoch
         round_number, voter = subject.round_number, pending.statement.voter
-        is_retained = round_number >= self._history.first_retained_round
-        if is_retained and self._view.is_listed(round_number, voter):
+        is_indexed = round_number >= self._view.vote_ids.first_round
+        if is_indexed and self._view.is_listed(round_number, voter):
             pending.ask_signers()
         elif round_number < epoch.round_number:
             message = f"round {round_number} is decided, and has no receipt for voter {voter}"

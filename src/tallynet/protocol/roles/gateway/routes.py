@@ -197,7 +197,6 @@ class Routes:
             raise RefusalError("round_not_open", message)
         if vote.task != status.task:
             raise RefusalError("wrong_task", f"the vote is for {vote.task}; expected {status.task}")
-        self._results.limit_cold_read(vote.round_number)
         vector = None
         if self._votes.needs_vector(vote):
             if transfer.size > (limit := compute_max_payload_size(vote.task)):

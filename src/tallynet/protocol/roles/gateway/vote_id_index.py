@@ -1,0 +1,67 @@
+"""The ids of the votes that decisions list, for the recent rounds.
+
+Finding one id takes a scan of the round's decisions, and the closed set of an old height. Every
+phone asks for its own, so all ids of that closed set are kept: 20 bytes for each index and round.
+"""
+
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.records.cell_log import Admissions
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.voter_protocol.statements import NO_VOTE_ID, VOTE_ID_BYTES
+
+INDEXED_ROUND_COUNT = 3  # of decided rounds; the open one is indexed too
+
+
+class VoteIdIndex:
+    def __init__(self, history: History, states: HeightStates) -> None:
+        self._history = history
+        self._states = states
+        # By (round, attempt), since a ledger only grows within an attempt. Zeros are not loaded.
+        self._ids: dict[tuple[int, int], bytearray] = {}
+
+    @property
+    def first_round(self) -> int:
+        history = self._history
+        return max(history.first_retained_round, history.last_final_round - INDEXED_ROUND_COUNT + 1)
+
+    def fetch_vote_id(self, round_number: int, voter: int) -> bytes | None:
+        """Return None while it is being fetched. The round is the open one, or decided.
+
+        Return `NO_VOTE_ID` if the round is too old, does not list `voter`, or has lost its id.
+        """
+        if round_number < self.first_round:
+            return NO_VOTE_ID
+        if voter not in (ledger := self._history.get_ledger(round_number)).voters:
+            return NO_VOTE_ID
+        ids, position = self._get_ids(round_number, ledger.attempt), _locate_id(voter)
+        if not any(ids[position]):
+            if (admissions := self._fetch_admissions(round_number, voter)) is None:
+                return None
+            ids += bytes(max(0, _locate_id(max([voter, *admissions])).stop - len(ids)))
+            for index, vote_id in admissions.items():
+                if len(vote_id) == VOTE_ID_BYTES:  # formats 1 to 6 have shorter ones
+                    ids[_locate_id(index)] = vote_id
+        return bytes(ids[position])
+
+    def _get_ids(self, round_number: int, attempt: int) -> bytearray:
+        if (round_number, attempt) not in self._ids:
+            self._ids = {
+                key: ids
+                for key, ids in self._ids.items()
+                if self.first_round <= key[0] != round_number
+            }
+        return self._ids.setdefault((round_number, attempt), bytearray())
+
+    def _fetch_admissions(self, round_number: int, voter: int) -> Admissions | None:
+        """Return the votes that were listed with that of `voter`; none if they are lost."""
+        batch = self._history.find_batch(round_number, voter)
+        assert batch is not None
+        if batch.is_recovered:
+            return batch.vote_ids
+        store = self._states.get_store(batch.height)
+        closed_set = store.fetch_closed_set(cell := store.get_voter_cell(voter))
+        return {} if closed_set is None and store.has_search_ended(cell) else closed_set
+
+
+def _locate_id(voter: int) -> slice:
+    return slice(voter * VOTE_ID_BYTES, (voter + 1) * VOTE_ID_BYTES)
