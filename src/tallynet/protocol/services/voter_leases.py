@@ -60,11 +60,13 @@ class VoterLeases:
     def request_leases(self, voters: PeerSet) -> None:
         """Call it on every tick of a leader that awaits `voters`, once the quorum is near."""
         now, detector = self._clock.now, self._detector
+        if not (voters := voters - self._history.epoch.registry.servers):
+            return
         self._start_time = min(self._start_time, now)
         if self.get_start_time() == math.inf:
             return
         overdue_time = now - self._timing.compute_renewal_interval(0)
-        for voter in voters - self._history.epoch.registry.servers - detector.suspected:
+        for voter in voters - detector.suspected:
             is_missing = self._due_times.get(voter, -math.inf) < overdue_time
             if is_missing and self._retries.should_transmit(voter, voter):
                 self._send_request(voter)
