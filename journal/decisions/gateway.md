@@ -73,6 +73,63 @@ their number, and a flood would take the descriptors of SQLite and of the other 
 
 The local API polls on every progress event. With 1,000 waiting requests that is quadratic, so the gateway takes callbacks, and ends each request itself.
 
+## Cost
+
+CPU time of seven real servers together, for each request on a new TLS connection: 1,000 phones at 100 requests a second, 50,000 probes, 32,000 classes, and
+synthetic votes that differ from the labels in a fifth of the probes. The machine was shared, with a load average of 35 to 50 on 32 cores, so these are upper bounds. Every
+receipt was verified, and the first 500 labels were compared with a count of the votes.
+
+| request | first version, ms (rounds 1; 2) | with confirmations merged every 0.2 s |
+| --- | --- | --- |
+| vote (50 KB without a base; 12 KB with one) | 25.1; 18.2 | 23.5; 17.6 |
+| state, with labels | 7.0; 6.8 | 6.7; 6.6 |
+| confirmation | 28.9; 26.0 | 13.6; 13.4 |
+
+A whole round costs a phone's servers two connections, two states, a vote and a confirmation: about 32 ms (calculated), where the target of 50 votes per core-second allows 20.
+In a profile of one follower, the HTTPS thread had 42% of the samples, and the TLS handshake alone 18%; re-encoding the vote into slices 7%; the storage thread 7%; signatures 5%. So the next step is
+the frontend, and it is the part that worker processes can take over.
+
+3,000 votes offered within 1.5 s by one client process were all counted, without an abort, and with 488 answers of 503. That client's own TLS limited the rate, so it shows no capacity.
+
+What still grows with the fleet is in the cell, not in the gateway: the protocol code of seven simulated servers took 1.8 ms for each vote with 1,000 phones registered, and 3.2 ms with 40,000. The profile names
+`ReceiptReporter.discard_votes`, `Heartbeats._select_positions` and `PeerSet.__contains__`, which shifts the whole bitmap. The same run with 1,000,000, under the profiler, did not end in 200 s. Besides, the registry is copied at each join,
+`issue_tickets` rewrites the signer's whole ledger, and `gateway publish` reads the whole chain.
+
 ## What failed
 
 - The answer to a contradicting certificate left before its row was fsynced, so a server that was killed at once forgot it and signed again. The first simulator test of evidence found that.
+- I expected a group commit to be batching enough for confirmations: one merge for each fsync. A fast disk makes that one merge for each confirmation, and each wakes every component of the peer. See the table.
+- The first participation certificate looked its vote id up in the chain: a scan of the round's decisions, and the closed set of an old height, of which a peer caches three. With one checkpoint a minute, every
+  confirmation would have loaded a height. No test showed it, since their rounds have one or two heights. `vote_id_index.py` now loads each closed set once, and only for three rounds, so that no phone can make servers load old ones.
+- The first client that was written from the page passed every test vector, and still had to guess 13 rules of behavior. The page had accepted any result above `after`, with which one gateway could make a phone skip rounds.
+  It had no answer for lost labels, and its jitter came before `Retry-After`, not after it. Vectors test formats; only an implementation tests the rest.
+
+## Not built
+
+**Worker processes.** `Frontend` needs only `submit_request`, so each worker can run one on a port with `SO_REUSEPORT`. Next, move `PayloadCodec.decode_payload`, the digest and `encode_slices` there: they need only the task, the previous labels
+and the slice count, and `PhoneVotes` already keeps slices, not vectors. Partial uploads and a phone's rate limit must stay in the peer, or be routed by voter.
+
+**Task changes.** A vote, a result and the status already carry a `Task`, and `ChainView.task` is the only source. It must become a function of the round. Append the next task to the result, and whether the phone has it to `Confirmation`.
+
+**Keys for the directories of earlier releases.** Their members have no `signing_key`. A phone would send `derive_signing_key(peer.key)` over Noise, and a new field of `Decision` would record it. Acceptors cannot verify that, since an X25519 key cannot sign, so
+they would trust the server that received it. Until then those phones remain intermittent peers.
+
+**Expiry.** I left it out because it changes the denominator of promise 5, while the proposer was being rewritten and no independent check could follow. Two designs:
+
+| option | verdict |
+| --- | --- |
+| Keep expired phones in the registry, and leave them out of the counts | They can vote at once on return. But about 25 places count members, each a chance to count wrongly, and the registry never shrinks. |
+| **Take them out of the registry** | Every count follows by itself, and a phone already answers `not_registered` with its ticket. |
+
+For the second:
+
+1. `Decision` gains the sets `expired` and `returned`, and `Registry` a set of expired indices beside `removed`. `History._apply_changes` merges several decisions, so it must fold these two in order.
+   A return needs no certificate, since the ticket of a phone of the genesis has none and an enrollment key may be revoked by then: the gateway checks the ticket's signature against the expired member's key.
+   `is_unused_index` stays false for an expired index, and a removal of one revokes it.
+2. Expire only in a `Checkpoint`, at most once in a round, and only after the previous round is final. That round was then confirmed against the old registry, and `Finality` needs no second one.
+   `count_recent_removals` must count these phones as silent, and `RemovalPolicy._find_minority_refusal` then limits one step to under a sixth of the fleet.
+3. Acceptors check from the chain that each phone has a signing key, joined or returned over N final rounds ago, and is in no ledger since.
+4. Confirmations and late votes are not in the chain. Each signer adds their voters to one fsynced set for each round, in `Signer._merge_confirmations`; a gateway forwards a late vote as it does a confirmation.
+   The proposer's poll returns the union of the last N sets, and expires nobody unless a quorum of the list has answered with disks that are older than those rounds.
+
+A phone without a signing key cannot return through a gateway, so it must not expire.

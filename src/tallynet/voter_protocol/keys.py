@@ -3,7 +3,7 @@
 from functools import lru_cache
 
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
@@ -15,9 +15,8 @@ _GROUP_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC63255
 class SigningKey:
     def __init__(self, private_value: int) -> None:
         self.private_key = ec.derive_private_key(private_value, _CURVE)
-        self.public_key = self.private_key.public_key().public_bytes(
-            serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
-        )
+        point = self.private_key.public_key().public_numbers()
+        self.public_key = b"\4" + point.x.to_bytes(32) + point.y.to_bytes(32)
 
     def create_signature(self, data: bytes) -> bytes:
         """Return a DER signature. It is deterministic (RFC 6979), so a simulation replays."""
