@@ -4,6 +4,7 @@ No keeper repairs a blob before a decision records it. So a receipt counts only 
 at which the proposer's polls reveal each keeper that may have lost its disk since.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from tallynet.protocol.chain.current_keepers import get_current_keepers, get_remaining_servers
@@ -13,7 +14,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.messages.blobs import BlobReceipt, StoreBlob
 from tallynet.protocol.placement.keepers import GROUP_SIZE, get_blob_group
-from tallynet.protocol.placement.placement import count_required_fragments
+from tallynet.protocol.placement.placement import count_required_fragments, estimate_upload_seconds
 from tallynet.protocol.records.blob import (
     MAX_BLOB_BYTES,
     count_share_bytes,
@@ -21,10 +22,13 @@ from tallynet.protocol.records.blob import (
     encode_blob,
     hash_blob,
 )
-from tallynet.protocol.services.blobs.transfer_gate import TransferGate
+from tallynet.protocol.services.blobs.transfer_gate import MAX_YIELD_SECONDS, TransferGate
 
 # No further share is sent while this much is unanswered, so a vote waits behind little of it.
 WINDOW_BYTES = 32_000
+# A share that takes longer shows a slow link, which then gets a multiple of that time for others.
+SLOW_SHARE_SECONDS = 1.0
+PAUSE_FACTOR = 3
 
 
 @dataclass(eq=False)
@@ -36,6 +40,7 @@ class _Write:
     is_urgent: bool  # it does not yield to the open round
     expiry: float = 0.0
     receipts: dict[int, BlobReceipt] = field(default_factory=dict)  # the last of each server
+    send_times: dict[int, float] = field(default_factory=dict)  # of the unanswered shares
     # The heights at which enough keepers, and all of them, were found to have their shares.
     stored_height: int = 0
     complete_height: int = 0
@@ -55,6 +60,8 @@ class BlobWriter:
         self._detector = detector
         self._history = history
         self._gate = gate
+        self._certificate = environment.identity.certificate
+        self._resume_time = -math.inf
         self._writes: dict[tuple[int, bytes], _Write] = {}  # by round and data
 
     def store_blob(self, round_number: int, data: bytes, is_urgent: bool) -> bool:
@@ -75,13 +82,19 @@ class BlobWriter:
         for write in self._writes.values():
             if (write.round_number, write.blob_hash) == (receipt.round_number, receipt.blob_hash):
                 write.receipts[sender] = receipt
+                now = self._clock.now
+                if (seconds := now - write.send_times.pop(sender, now)) > SLOW_SHARE_SECONDS:
+                    pause = min(PAUSE_FACTOR * seconds, MAX_YIELD_SECONDS)
+                    self._resume_time = max(self._resume_time, now + pause)
                 self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
         now, height = self._clock.now, self._history.height
         self._writes = {key: write for key, write in self._writes.items() if now < write.expiry}
         writes = [write for write in self._writes.values() if write.complete_height != height]
-        if writes and not self._gate.check_gate():
+        if writes and not (
+            self._gate.check_gate() and self._clock.check_deadline(self._resume_time)
+        ):
             writes = [write for write in writes if write.is_urgent]
         free_bytes = WINDOW_BYTES
         for write in writes:
@@ -114,11 +127,17 @@ class BlobWriter:
         """Return the bytes that are unanswered. A share of an earlier height is only confirmed."""
         height, receipt = self._history.height, write.receipts.get(peer)
         is_query = receipt is not None and covers_indices(receipt.indices, indices)
-        if write.retries.should_transmit((peer, height if is_query else indices), peer):
+        byte_count = 0 if is_query else count_share_bytes(len(write.data), indices)
+        # A repeat that overtakes the receipt would double the traffic on a slow link.
+        delay = self._timing.transfer_timeout_seconds + self._detector.delays.get_delay(peer)
+        delay += 2 * estimate_upload_seconds(self._certificate, byte_count + WINDOW_BYTES)
+        if write.retries.should_transmit((peer, height if is_query else indices), peer, delay):
             fragments = {} if is_query else encode_blob(write.data, indices)
             message = StoreBlob(height, write.round_number, write.blob_hash, fragments)
             self._outbox.send_message(peer, message)
-        return 0 if is_query else count_share_bytes(len(write.data), indices)
+            if fragments:
+                write.send_times[peer] = self._clock.now
+        return byte_count
 
     def _is_sufficient(self, stored_count: int, keeper_count: int) -> bool:
         """Otherwise the few servers that this peer reaches would have the only copies."""
