@@ -95,6 +95,11 @@ What still grows with the fleet is in the cell, not in the gateway: the protocol
 `ReceiptReporter.discard_votes`, `Heartbeats._select_positions` and `PeerSet.__contains__`, which shifts the whole bitmap. The same run with 1,000,000, under the profiler, did not end in 200 s. Besides, the registry is copied at each join,
 `issue_tickets` rewrites the signer's whole ledger, and `gateway publish` reads the whole chain.
 
+## Checks
+
+Beyond the tests, 160 further seeds of the test with random faults passed. So did 31 seeds of a harsher variant, in which up to three servers at a time are killed or cut off, one is wiped, and checkpoints
+fall between the votes: 25 aborts and 4,234 receipts, none violated, and every participation named the vote that the simulator had counted. The simulator's own seeds have no gateways yet.
+
 ## What failed
 
 - The answer to a contradicting certificate left before its row was fsynced, so a server that was killed at once forgot it and signed again. The first simulator test of evidence found that.
