@@ -23,6 +23,9 @@ and the acknowledgement that ends it is no sign of an overload. No limit or time
 | Any gap above a fixed 5 s is an outage | Shorter outages would add 10 s, and a slow transfer's retransmission timeouts grow past any fixed limit. |
 | Never report an interrupted backlog | It then gets no longer timeout if the uplink really is congested. It is reported with the time measured before the gap. |
 
+**Gain.** `slow_last_voter` with 60 real peers, of which 15% fall silent in each round, took 8.4 to 26.9 s with the release, and 9.3 to 10.8 s with this fix and the
+[leases](../decisions/voter-leases.md), in one run of six rounds each on a busy machine. That page has this fix's own figures at 1,000 peers.
+
 **Cost.** None was measurable on `thin_links`, in one run each on a busy machine: 47.4 s before and 49.0 s after with 8 real peers at 128 kbit/s, and 72.1 and 71.4 s with 20.
 An outage of under 3 s can still pass for a queue, if TCP times out less than three times in it.
 

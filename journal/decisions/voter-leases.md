@@ -37,9 +37,25 @@ Once, on real processes, a running voter still addressed a backup 14 s after ran
 [half-open dial](../bugs/vote-260-half-open-dial.md); that run was not traced. Whatever the cause, the backup knew that the voter ran, and the leader did not.
 A backup now renews the lease of each voter that addresses it. Naming the leader to the voter would add nothing: it already dials it with each renewal.
 
+## Gain
+
+`live_fleet` at 1,000 real peers on 32 idle cores, the builds in turn, one run for each of three seeds. The p99 from the last submit of rounds 1 to 4, in seconds:
+
+| build | seed 9201 | 9202 | 9203 |
+| --- | --- | --- | --- |
+| Only the fix of [hang-300](../bugs/hang-300-outage-measured-as-slow-link.md) | 11.6, 10.9, 10.4, 13.2 | 20.1, 10.3, 9.7, 10.2 | 15.0, 10.1, 18.8, 11.8 |
+| With leases | 5.4, 3.3, 3.0, 4.2 | 9.9, 3.9, 4.1, 2.9 | 4.9, 4.3, 2.7, 2.7 |
+
+In rounds 2 to 4, the mean upload fell from 188 to 211 KB to 167 to 196 KB, and the worst peer's from 2.1 to 2.8 MB to 1.6 to 2.3 MB. No run had a violation or an abort.
+The release had a median of about 19 s on other seeds, and was not part of these runs.
+
+With 12 real peers, the last voter was cut off before its submit, while the round waited only for it. It was counted after 16 of 16 outages of 6 s, and after 0 of 8 of 11 s.
+
 ## Cost
 
-An outage of 7 to 16 s now costs a voter with a lease its vote, if the round has its quorum and waits for no one else.
+An outage of 7 to 16 s can now cost a voter with a lease its vote, if the round has its quorum and waits for no one else.
+
+The first version also told the standbys in cells that awaited only servers. That changed the random order of two marginal fault tests, and served nothing.
 
 ## Test
 

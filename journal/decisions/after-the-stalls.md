@@ -1,0 +1,33 @@
+# Where a round's time goes after the stalls
+
+With [leases](voter-leases.md), `live_fleet` takes about 3 s at 1,000 peers, and a bare server 1.5 s. These experiments looked for the next gain. None was kept.
+
+## Small changes
+
+Simulated: `live_fleet_control` with 200 peers, no packet loss and no CPU time, rounds 3 to 8 of one run each.
+
+| change | median p99 | mean; worst upload | verdict |
+| --- | --- | --- | --- |
+| none | 1.29 s | 2.02; 22.7 V | |
+| Links below 2 Mbit/s also upload the difference from their previous vote | 1.26 s | 1.98; 21.7 V | It gained 0.1 s in two rounds, and nothing in the others, where a thin link was last. Both sides must build a codec for each vote, which this run does not charge. Time it on real processes first. |
+| A relay passes on partial replies after 10 ms, not 40 | 1.26 s | 2.04; 22.9 V | It gained 0.01 to 0.07 s in every round, for up to four times as many replies. The same. |
+
+## Answering clients before the next height
+
+CPU time of a real peer, as the mean of 80 peers in two rounds on a busy machine: 7.3 ms from the proposal's first byte to the decision, and 4.6 ms from there to the labels' response.
+Of those 4.6 ms, the next `Attempt` takes 1.2 ms to construct, its first check 0.6 ms, and repair 0.6 ms. Deferring all three would save a device 2.4 ms. With 1,000 processes on 32 cores
+it would save up to 75 ms (calculated), but only if that work waited until every process had answered. `Peer.is_ready` and the status need the `Attempt`, so it would have to be built lazily.
+
+## 95% of the peers behind NAT
+
+On 100 real peers with five servers, on a busy machine, rounds 3 to 6 took 7.2 to 10.3 s in `vanishing_voters`, and 7.7 to 11.3 s in `slow_last_voter`. Round 1, without labels to compress against,
+took 45 and 43 s. No undisturbed vote was left out. The goals are 6 and 15 s.
+
+The cause is no timeout. In the simulator at 1,000 peers without faults, the last cell closes after 1.1 s, and the *proposal* takes 4.7 s more. Only about 15 servers are fast, so the proposer and
+many relays have 1 Mbit/s, and each sends about 30 copies of the labels. A larger fan-out on the fast servers alone would save about a quarter (calculated), and needs a new placement version.
+A tree whose fan-outs follow the rates, or smaller labels, would save more. In that run a delegate sends 46 V of fragments, since 40 holders take all votes at a fourfold coding rate.
+
+## Not explained
+
+In one of 34 simulated rounds with 10% dropouts, a relay accepted the proposal and learned of the decision only 10 s later, from its next heartbeat.
+Pinging the cell's leader 2 s after a proposal was built and removed: in a directed test, other messages already brought the height sooner.
