@@ -20,8 +20,11 @@ of a group rebuilds it. A group of up to 7 stores whole copies.
 | How much parity? | 4 or 3 times the blob | 4 times. Calculated for 300 random losses among 1,000: a group of which 30 have stored their share fails with probability 1.1e-7, and at 3 times with 2.8e-5. |
 
 The ranking ignores speed and cohort, so the loss of a cohort or of the fastest peers is one more random sample. If only some always-on peers are servers, the 30% may
-all be servers. Shares double once a group would fail more often than 1e-5, which at 1,000 peers is from 800 servers down. With 600 servers a group then fails with
-probability 7e-7, with 500 9e-5, and with 400 0.02. More parity there would cost more than the votes did, so that is a stated limit.
+all be servers. Shares double once a group would fail more often than 1e-5, from a loss of about 38% of the servers. If half of them are lost, a group then fails with
+probability 7e-7, at 60% 9e-5, and at 75% 0.02. More parity there would cost more than the votes did, so that is a stated limit.
+
+The first version always assumed that worst case. In `live_fleet`, where 60% of the peers are behind NAT whatever their speed, it doubled every share, and one executor
+uploaded 13 V for each round (simulated). The share of the servers that the loss takes is now computed from the registry's rates and cohorts.
 
 ## Storage
 
@@ -71,8 +74,26 @@ Transfers start 1 s after a decision, keep at most 32 KB unanswered, and pause w
 followed each other after 1.5 s. The first version also stopped yielding after 8 s, so it sent nothing for five rounds, and then their backlog during the sixth, which took twice as long.
 Transfers now also wait for the first 5 s of a round, and yield for 30 s at most. Rounds that never pause therefore do pay for their sums, but late.
 
+On uplinks of 64 kbit/s, a fold still filled every link for 150 s, and repeated shares after 2 s that took 15 s to leave. A repeat now waits for the link's declared rate, and a share that takes over
+1 s is followed by a pause of three times its duration.
+
+## Cost
+
+Simulated, for `keyboard` with 1,000 peers and 10 s between rounds (`tallynet simulate-fleet --peers 1000 --workload keyboard --idle-seconds 10 --traffic`), round 3:
+
+| | commit c73fe01 | with stored sums |
+| --- | --- | --- |
+| labels after the last submit, p99 | 1.87 s | 1.88 s |
+| mean upload; worst peer | 0.89; 3.2 V | 1.22; 6.0 V |
+
+**That is 37% more upload, and the target was 20%.** The estimate of 15 KB counted only the fragments of a tally of 3.7 MB. The 31 KB are: shares 21.4, manifests 3.2, handshakes about 2.5, receipts 1.6,
+pings about 1.5, vote ids 0.4. The tally has 144 parts and about 4.7 MB, since small parts without a reference compress worse.
+
 ## Not done
 
+- **Fewer, larger parts.** The STORE tasks follow the MERGE tasks, whose number grows with the fleet: 2,046 at 40,000 peers that are all servers (calculated), of which a keeper then
+  hears from a quarter. That breaks the bound on fan-in, though not at one moment. With one cell there are too few, so each uploads several V. A stage that regroups the tally into 64 or 128 parts would fix both,
+  for one more copy of the tally. To reach 20% as well, groups of 64 with 26 data fragments that all have their share would fail as rarely, at 2.5 times the blob.
 - **Vote repair is not deleted.** It still protects the batches that are in no sum yet: those of the open round, and a final round for about 40 s. To delete it, a holder that lacks
   its fragments of a batch must instead ask the proposer for a fold and report the round until that is recorded, and a leaving holder must wait for the same. `repair_queue.py`,
   `share_confirmations.py`, `loss_probe.py` and the assignment of repairers then go. The rebuild of votes that only repairers hold must stay, for the upgrade from format 6.

@@ -5,7 +5,13 @@ import random
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.placement.keepers import GROUP_SIZE, Keepers
+from tallynet.protocol.genesis import Settings
+from tallynet.protocol.placement.keepers import (
+    GROUP_SIZE,
+    Keepers,
+    ToleratedLoss,
+    compute_tolerated_loss,
+)
 from tallynet.protocol.records.blob import (
     DATA_FRAGMENT_COUNT,
     MAX_BLOB_BYTES,
@@ -14,10 +20,18 @@ from tallynet.protocol.records.blob import (
     hash_blob,
     rebuild_blob,
 )
+from tallynet.protocol.records.registry import build_registry
+from tallynet.simulation.scenario import build_genesis, build_member
 
 
-def build_keepers(server_count, acceptor_count=None):
-    return Keepers(PeerSet.from_range(0, server_count), acceptor_count or server_count)
+def build_keepers(server_count, acceptor_count=None, describe_peer=lambda _: {}):
+    """The servers have the lowest indices. `describe_peer` returns further fields of a member."""
+    members = [
+        build_member(index, accepts_inbound=index < server_count, **describe_peer(index))
+        for index in range(acceptor_count or server_count)
+    ]
+    registry = build_registry(build_genesis(Settings(probe_count=1, class_count=2), members))
+    return Keepers(registry.servers, compute_tolerated_loss(registry))
 
 
 def can_rebuild(shares, peers):
@@ -59,24 +73,34 @@ def test_any_quarter_of_a_group_rebuilds_a_blob(server_count):
         assert can_rebuild(shares, list(shares)[: -(-len(shares) // 4)])
 
 
-@pytest.mark.parametrize(("server_count", "acceptor_count"), [(40, 40), (1000, 1000), (600, 1000)])
-def test_groups_survive_the_loss_of_30_percent_of_the_acceptors(server_count, acceptor_count):
-    """The ranking ignores speed and cohort, so a loss by either is one more random sample."""
+@pytest.mark.parametrize(("server_count", "acceptor_count"), [(40, 40), (1000, 1000), (400, 1000)])
+def test_groups_survive_a_random_loss_of_30_percent(server_count, acceptor_count):
     generator, groups = random.Random(0), build_keepers(server_count, acceptor_count).groups
     for _ in range(1000):
-        lost = set(generator.sample(range(server_count), acceptor_count * 3 // 10))
+        lost = set(generator.sample(range(acceptor_count), acceptor_count * 3 // 10))
         assert all(can_rebuild(shares, shares.keys() - lost) for shares in groups)
 
 
-def test_large_fleet_stores_four_times_the_blob():
-    assert {sum(map(len, shares.values())) for shares in build_keepers(1000).groups} == {32}
+@pytest.mark.parametrize("server_count", [1000, 400])
+def test_large_fleet_stores_four_times_the_blob(server_count):
+    keepers = build_keepers(server_count, 1000, lambda i: {"uplink_kbps": 500 << i % 3})
+    assert {sum(map(len, shares.values())) for shares in keepers.groups} == {32}
+
+
+@pytest.mark.parametrize("fields", [{"uplink_kbps": 8000}, {"cohort": "lost"}])
+def test_groups_survive_a_loss_of_the_fastest_or_a_cohort_that_are_half_of_the_servers(fields):
+    for seed in range(50):
+        lost = set(random.Random(seed).sample(range(150), 75))
+        keepers = build_keepers(150, 250, lambda i, lost=lost: fields if i in lost else {})
+        assert {sum(map(len, shares.values())) for shares in keepers.groups} == {64}
+        assert all(can_rebuild(shares, shares.keys() - lost) for shares in keepers.groups)
 
 
 @pytest.mark.parametrize("server_count", [20, 32, 100])
 def test_leaving_server_changes_few_other_shares(server_count):
     before, changed_count, case_count = build_keepers(server_count), 0, 0
     for peer in range(server_count):
-        after = Keepers(before.servers - PeerSet.from_indices([peer]), server_count)
+        after = Keepers(before.servers - PeerSet.from_indices([peer]), ToleratedLoss(0, 30))
         for old, new in zip(before.groups, after.groups, strict=True):
             changed_count += sum(old.get(keeper) != share for keeper, share in new.items())
             case_count += peer in old

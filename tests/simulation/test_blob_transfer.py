@@ -152,6 +152,19 @@ def test_rounds_without_a_pause_do_not_starve_their_sums():
     assert any(decision.stored for decision in simulation.chain.decisions)
 
 
+def test_recorded_blobs_are_not_confirmed_again():
+    simulation = start_network(5, FIXED_RATES)
+    run_round(simulation, range(5))
+    simulation.scheduler.advance_time(5)
+    rounds = set()
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: rounds.update(m.round_number for m in frame if type(m) is StoreBlob)
+    )
+    assert run_round(simulation, range(5)).decision.stored
+    simulation.scheduler.advance_time(10)
+    assert rounds == {2}
+
+
 def test_blobs_expire_with_their_round():
     simulation = start_network(3, FIXED_RATES, retained_round_count=1)
     store_blob(simulation, 0)

@@ -2,7 +2,12 @@
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.placement.keepers import MAX_WHOLE_COPY_COUNT, Keepers, build_keepers
+from tallynet.protocol.placement.keepers import (
+    MAX_WHOLE_COPY_COUNT,
+    Keepers,
+    build_keepers,
+    compute_tolerated_loss,
+)
 
 
 def get_remaining_servers(history: History) -> PeerSet:
@@ -15,7 +20,7 @@ def get_current_keepers(history: History) -> Keepers:
     if len(servers) > MAX_WHOLE_COPY_COUNT:
         present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
         servers = (servers & present) or servers
-    return build_keepers(servers, len(epoch.registry.acceptors))
+    return build_keepers(servers, compute_tolerated_loss(epoch.registry))
 
 
 def are_receipts_reliable(history: History, restarted: PeerSet) -> bool:

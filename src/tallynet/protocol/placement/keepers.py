@@ -9,18 +9,21 @@ import math
 from collections.abc import Callable, Iterator, Mapping
 from functools import cached_property, lru_cache
 from itertools import count, islice
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.placement.placement import (
+    DEFAULT_UPLINK_KBPS,
     TOLERATED_LOSS_PERCENT,
     count_required_fragments,
     mix_integers,
 )
 from tallynet.protocol.placement.repairers import MAX_SERVER_LOSS_PERCENT
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX
+from tallynet.protocol.records.registry import Registry, compute_share
 
 GROUP_COUNT = 4
 GROUP_SIZE = 32
@@ -35,11 +38,42 @@ def get_blob_group(blob_hash: bytes) -> int:
     return blob_hash[0] % GROUP_COUNT
 
 
+class ToleratedLoss(NamedTuple):
+    peer_count: int  # up to `GROUP_SIZE` servers survive a loss that takes only servers
+    server_percent: int  # what it takes of more servers, be it random, one cohort or the fastest
+
+    def count_lost_servers(self, server_count: int) -> int:
+        if server_count <= GROUP_SIZE:
+            return self.peer_count
+        return compute_share(server_count, self.server_percent)
+
+
+@lru_cache(maxsize=1)
+def compute_tolerated_loss(registry: Registry) -> ToleratedLoss:
+    """Of peers that are equally fast, or of a larger cohort, the loss takes a random part."""
+    members = registry.members
+    is_acceptor, is_server = map(members.build_mask, (registry.acceptors, registry.servers))
+    is_server, lost_count = (
+        is_server[is_acceptor],
+        len(registry.acceptors) * TOLERATED_LOSS_PERCENT // 100,
+    )
+    rates = np.where(members.uplink_kbps > 0, members.uplink_kbps, DEFAULT_UPLINK_KBPS)[is_acceptor]
+    slowest_rate = np.sort(rates)[-max(1, lost_count)]
+    is_faster, is_equal = rates > slowest_rate, rates == slowest_rate
+    equal_count = (lost_count - is_faster.sum()) * is_server[is_equal].sum() // is_equal.sum()
+    cohorts = members.cohort_numbers[is_acceptor]
+    sizes = np.bincount(cohorts)
+    cohort_servers = np.bincount(cohorts[is_server], minlength=len(sizes))
+    cohort_counts = cohort_servers * np.minimum(sizes, lost_count) // np.maximum(sizes, 1)
+    server_count = int(max(is_server[is_faster].sum() + equal_count, cohort_counts.max()))
+    percent = 100 * server_count // max(1, len(registry.servers))
+    return ToleratedLoss(lost_count, max(TOLERATED_LOSS_PERCENT, percent))
+
+
 class Keepers:
-    def __init__(self, servers: PeerSet, acceptor_count: int) -> None:
-        """The tolerated loss is a share of `acceptor_count`, and may consist of `servers` only."""
+    def __init__(self, servers: PeerSet, loss: ToleratedLoss) -> None:
         self.servers = servers
-        self._tolerated_count = acceptor_count * TOLERATED_LOSS_PERCENT // 100
+        self._loss = loss
 
     @cached_property
     def groups(self) -> list[Shares]:
@@ -69,7 +103,10 @@ class Keepers:
         That is the tolerated loss, but at least one and at most three quarters of the servers left.
         """
         server_count = len(self.servers - silent)
-        lost_count = min(self._tolerated_count, server_count * MAX_SERVER_LOSS_PERCENT // 100)
+        lost_count = min(
+            self._loss.count_lost_servers(server_count),
+            server_count * MAX_SERVER_LOSS_PERCENT // 100,
+        )
         for shares in self.groups:
             if peers := silent & PeerSet.from_indices(shares):
                 share = shares[peers.get_lowest()]
@@ -95,7 +132,10 @@ class Keepers:
             return False
         stored_count = count_required_fragments(GROUP_SIZE)
         return _is_loss_likely(
-            server_count, self._tolerated_count, stored_count, DATA_FRAGMENT_COUNT
+            server_count,
+            self._loss.count_lost_servers(server_count),
+            stored_count,
+            DATA_FRAGMENT_COUNT,
         )
 
 
@@ -123,5 +163,5 @@ def _assign_indices(peers: tuple[int, ...], share_size: int) -> Shares:
 
 
 @lru_cache(maxsize=2)
-def build_keepers(servers: PeerSet, acceptor_count: int) -> Keepers:
-    return Keepers(servers, acceptor_count)
+def build_keepers(servers: PeerSet, loss: ToleratedLoss) -> Keepers:
+    return Keepers(servers, loss)

@@ -91,7 +91,12 @@ class BlobWriter:
     def check_timeouts(self) -> None:
         now, height = self._clock.now, self._history.height
         self._writes = {key: write for key, write in self._writes.items() if now < write.expiry}
-        writes = [write for write in self._writes.values() if write.complete_height != height]
+        writes = [
+            write
+            for write in self._writes.values()
+            if write.complete_height != height
+            and self._history.find_final_sum(write.round_number) is None  # its keepers repair it
+        ]
         if writes and not (
             self._gate.check_gate() and self._clock.check_deadline(self._resume_time)
         ):
