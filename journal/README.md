@@ -1,0 +1,434 @@
+# Journal
+
+Each file records one design decision or one bug: the problem, the options with their numbers, and what failed.
+An entry describes the code of its time. If a later one replaces it, it has a line that begins with
+`Superseded by`, which this index repeats. `scripts/index-journal` writes this page.
+
+## Decisions
+
+- [A phone whose address changes](decisions/address-changes.md)
+- [Who may send what, and what a read may return](decisions/authorization.md)
+- [The baseline](decisions/baseline.md)
+- [Blobs, their keepers, and the erasure of votes](decisions/blobs.md)
+- [The bridge: which parameters to merge, and how](decisions/bridge.md)
+- [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md)
+- [Naming the chain in every message, and hashing stored bytes](decisions/chain-identity.md)
+- [Class names, and the arrays of a learner](decisions/class-names.md)
+- [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
+- [How many fragments rebuild a vote](decisions/code-rate.md)
+- [Code structure and dependencies](decisions/code-structure.md)
+- [Continuing after the last labels are lost](decisions/codec-reset.md)
+- [Vote and label compression](decisions/codec.md)
+- [A minimum share for each cohort](decisions/cohort-minimum.md)
+- [A renamed marker tells a restart from every copy](decisions/commit-marker.md)
+- [One consensus for two levels, and the freshness proof](decisions/consensus.md)
+- [CPU on the critical path, and the round of ten peers](decisions/critical-path-cpu.md)
+- [Servers as an ordinary service](decisions/deployment.md)
+- [Getting a vote to its holders](decisions/dispersal.md)
+- [Enrollment keys and rotation](decisions/enrollment-keys.md)
+- [The erasure code](decisions/erasure-code.md)
+- [Failure detection and retransmission](decisions/failure-detection.md)
+- [Tests that failed at random](decisions/flaky-tests.md)
+- [Adding the batches of a round, and storing the sum](decisions/folds.md)
+- [Confirming a new process](decisions/freshness.md)
+- [Gateways and the voter protocol](decisions/gateway.md)
+- [One black-box harness](decisions/harness.md)
+- [Standbys and hedges in place of timeouts](decisions/hedges.md)
+- [One HTTP server](decisions/http-server.md)
+- [Who is at the other end](decisions/identity.md)
+- [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
+- [The independent check](decisions/independent-check.md)
+- [Peers that are usually off](decisions/intermittent-peers.md)
+- [Sending the labels down the tree](decisions/label-delivery.md)
+- [Latency on real processes](decisions/latency-measurements.md)
+- [What a cell's leader sends and receives](decisions/leader-traffic.md)
+- [When a next-word model abstains](decisions/learning-abstention.md)
+- [When a classifier of feature vectors abstains](decisions/learning-adapters.md)
+- [The count model, its probes and its label caps](decisions/learning-count-model.md)
+- [The training loop and the demo](decisions/learning-demo.md)
+- [Distilling the labels into the network](decisions/learning-distillation.md)
+- [The fleet's accuracy](decisions/learning-fleet-accuracy.md)
+- [Which messages a keyboard holds out](decisions/learning-held-out.md)
+- [The keyboard in Java](decisions/learning-java-keyboard.md)
+- [The neural model and FedAvg](decisions/learning-neural-model.md)
+- [Trying to pass FedAdam](decisions/learning-ranking.md)
+- [A keyboard that learns on real text](decisions/learning-real-text.md)
+- [Probe rotation](decisions/learning-rotation.md)
+- [Electing slang without showing private words](decisions/learning-spelling.md)
+- [Word boundaries, typed forms and prefixes](decisions/learning-words.md)
+- [Independent evidence for the ledger](decisions/ledger-evidence.md)
+- [Count votes where they lie: the ledger](decisions/ledger.md)
+- [Measuring uplinks](decisions/link-rates.md)
+- [Maintenance that loses nothing](decisions/maintenance.md)
+- [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
+- [Joins and removals](decisions/membership.md)
+- [Memory that grew with each round](decisions/memory-growth.md)
+- [Model checking](decisions/model-checking.md)
+- [Name resolution and dials](decisions/name-resolution.md)
+- [One simulator](decisions/one-simulator.md)
+- [Commands, restarts and catch-up](decisions/operation-timings.md)
+- [Operations: the live page, NAT and sleeping phones](decisions/operations.md)
+- [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
+- [Partial links at a cell's leader](decisions/partial-links.md)
+- [Prior work](decisions/prior-work.md)
+- [The size of a quorum](decisions/quorum-size.md)
+- [A correction of the quorum's time caused a message loop](decisions/quorum-time-message-loop.md)
+- [Recovery from a mass dropout and from a partition](decisions/recovery.md)
+- [A holder that left a partition moved the fragments of running holders](decisions/redirection-after-a-heal.md)
+- [`Proposer._refuted` never shrinks](decisions/refuted-suspicions.md)
+- [The proposer's fan-in](decisions/report-tree.md)
+- [A leader that is resumed from a snapshot](decisions/resumed-leader.md)
+- [A second reading of the protocol](decisions/review.md)
+- [CPU and memory of the runtime](decisions/runtime-cost.md)
+- [From the last vote to the labels, in a large fleet](decisions/scale-decision.md)
+- [40,000 real processes](decisions/scale-real.md)
+- [Scale: simulating 40,000 peers, and what grows with N](decisions/scale.md)
+- [The tail of a live round: second failures and slow replacements](decisions/second-failures.md)
+- [The simulator](decisions/simulation.md)
+- [The simulator refused a correct `vote_unknown`](decisions/simulator-misses-local-admission.md)
+- [Faults and CPU time in the sizing simulation](decisions/sizing-model.md)
+- [Runs of a sleeping fleet](decisions/sleeping-fleet.md)
+- [Proposals that outlast the timeouts](decisions/slow-proposals.md)
+- [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
+- [Where a round's time goes](decisions/speed.md)
+- [A status that is true in an idle network](decisions/status.md)
+- [Damage, lost commits and read errors](decisions/storage-faults.md)
+- [Storage](decisions/storage.md)
+- [Encoding of partial tallies](decisions/tally-encoding.md)
+- [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
+- [Transport and process](decisions/transport.md)
+- [Servers keep the connections of phones that vanish silently](decisions/vanished-phones.md)
+- [The cost of a visit](decisions/visits.md)
+- [How long to wait for a silent outbound-only voter](decisions/voter-leases.md)
+- [Checks that had been weakened](decisions/weakened-checks.md)
+
+## Bugs
+
+- [api-1: one HEAD request ended a peer](bugs/api-1-head-request-ends-peer.md)
+- [api-2: a read with an invalid permission cost a peer its votes](bugs/api-2-unchecked-permission.md)
+- [api-3: a relay got the token and the vote](bugs/api-3-relay-gets-token.md)
+- [api-4: an embedded peer died once the main thread had returned](bugs/api-4-executor-after-main-thread.md)
+- [api-5: a peer without a free descriptor exited at its first tally read](bugs/api-5-lazy-import.md)
+- [api-6: parallel tally reads got 503 at once](bugs/api-6-parallel-tally-reads.md)
+- [api-7: `wait_until_ready` stopped a peer that another thread was starting](bugs/api-7-wait-stops-peer.md)
+- [api-8: `stop()` deadlocked in a signal handler](bugs/api-8-stop-in-signal-handler.md)
+- [api-9: peers with full disks exported a healthy quorum](bugs/api-9-stale-reachable-count.md)
+- [api-10: a removed peer answered votes with 202](bugs/api-10-routes-ignore-driver-state.md)
+- [api-11: `Client` exceeded its limit, and raised foreign errors](bugs/api-11-client-deadline.md)
+- [api-12: two examples voted in an old round](bugs/api-12-examples-use-stale-round.md)
+- [api-13: a valid permission got 403 during a catch-up](bugs/api-13-permission-before-readiness.md)
+- [api-20: `round permit` printed a traceback for a round above 2^64](bugs/api-20-permit-traceback.md)
+- [api-21: Java's `expectContinue` hung with a wrong token](bugs/api-21-expect-continue.md)
+- [api-22: a peer whose stderr pipe was full stopped answering](bugs/api-22-full-log-pipe.md)
+- [api-23: a forked child of a process with embedded peers crashed at its exit](bugs/api-23-forked-child-crashes.md)
+- [api-30: a peer that was catching up reported a final round as open](bugs/api-30-attendance-while-catching-up.md)
+- [api-50: two examples failed while a round waited for confirmations](bugs/api-50-examples-in-a-closed-round.md)
+- [api-51: reads of lost tallies starved the read of an intact one](bugs/api-51-lost-reads-starve-an-intact-one.md)
+- [api-52: parallel reads of large tallies all failed, and blocked a server](bugs/api-52-parallel-reads-count-again.md)
+- [api-100: one slow reader of a large tally blocked all other tally reads beyond their timeout](bugs/api-100-slow-reader-blocks-tally-reads.md)
+- [api-101: a client that read at 200 kB/s counted as stalled, and was disconnected](bugs/api-101-slow-reader-counts-as-stalled.md)
+- [api-102: a read of labels disconnected a fast reader of a tally above 128 MiB](bugs/api-102-labels-disconnect-a-tally-reader.md)
+- [api-170: `multiprocessing.Pool` hung inside `run_cluster`](bugs/api-170-pool-hangs-in-run-cluster.md)
+- [api-171: `run_cluster` in a thread left its peers after SIGTERM, or did not start](bugs/api-171-run-cluster-in-a-thread.md)
+- [api-172: waiting tally reads held memory and blocked others, and fast readers of labels were disconnected](bugs/api-172-reads-that-wait-for-capacity.md)
+- [api-173: a client that half-closes its connection gets no answer to a request that waits](bugs/api-173-half-closed-client.md)
+- [api-210: later range reads starved the read of a whole tally](bugs/api-210-large-tally-read-starved.md)
+- [api-230: a forked child that left `run_cluster` stopped its parent's peers](bugs/api-230-forked-child-stops-the-cluster.md)
+- [api-231: one Ctrl-C did not stop the peers of `run_cluster` in a non-daemon thread](bugs/api-231-ctrl-c-with-a-non-daemon-thread.md)
+- [api-250: the read of a shared body waited for its full size](bugs/api-250-shared-body-waited-for-capacity.md)
+- [disk-1: a restored disk changed final labels](bugs/disk-1-restored-disks.md)
+- [disk-2: a power loss hid damage to the WAL](bugs/disk-2-unsynced-commit-counter.md)
+- [disk-3: an idle peer did not notice a deleted `state/`](bugs/disk-3-idle-peer-misses-deleted-state.md)
+- [disk-4: a foreign database under a leftover WAL was adopted](bugs/disk-4-foreign-database-under-wal.md)
+- [disk-5: one key in two processes forked a network of 3](bugs/disk-5-one-key-in-two-processes.md)
+- [disk-6: a flipped bit in an old decision stopped the network](bugs/disk-6-decisions-behind-a-gap.md)
+- [disk-7: copying `damaged-N/` back had no effect](bugs/disk-7-recovery-from-damaged-files.md)
+- [disk-8: with one peer lost, a plain restart stopped a small network](bugs/disk-8-restart-stops-small-network.md)
+- [disk-9: losing most always-on disks stopped the network for good](bugs/disk-9-no-way-out-without-a-quorum.md)
+- [disk-10: expired votes stayed readable](bugs/disk-10-expired-votes-stay-readable.md)
+- [disk-11: after a downgrade from a backup, the next upgrade stopped the network](bugs/disk-11-upgrade-after-downgrade.md)
+- [disk-30: a truncated file or a damaged first page lost every row](bugs/disk-30-repair-drops-all-rows.md)
+- [disk-31: a backup from before the upgrade changed final labels](bugs/disk-31-backup-from-before-the-upgrade.md)
+- [disk-32: `state/`, restored on replacement hosts, changed final labels](bugs/disk-32-state-restored-on-a-new-host.md)
+- [disk-33: moving the servers in the round of a disk replacement stopped the network](bugs/disk-33-move-after-a-disk-replacement.md)
+- [disk-34: `chmod -R` made the next restart count as a move](bugs/disk-34-chmod-counts-as-a-move.md)
+- [disk-35: a start on an empty disk hid a later restore](bugs/disk-35-empty-disk-lowers-the-witness.md)
+- [disk-36: a recovery removed a running phone](bugs/disk-36-running-phone-named-as-lost.md)
+- [disk-37: a recovery after a key rotation removed nobody](bugs/disk-37-recovery-after-rotation.md)
+- [disk-38: a plain restart of a new server stopped a small network](bugs/disk-38-new-server-restarts.md)
+- [disk-50: peers with different damaged rows waited for each other](bugs/disk-50-damaged-peers-wait-for-each-other.md)
+- [disk-51: a peer that had lost two bases of its last labels never got them](bugs/disk-51-several-lost-bases.md)
+- [disk-52: a backup from before the upgrade, restored on other hosts, changes final labels](bugs/disk-52-old-backup-on-another-host.md)
+- [disk-53: a peer that root had started once lost its witnesses](bugs/disk-53-records-of-another-user.md)
+- [disk-54: a restore that changed the directory's owner went unnoticed](bugs/disk-54-restore-changes-the-owner.md)
+- [disk-55: a restore went unnoticed if only `state/` was writable](bugs/disk-55-restore-without-a-witness-file.md)
+- [disk-56: no tally was readable while all holders of a cell were down](bugs/disk-56-tally-of-a-cell-that-is-down.md)
+- [disk-57: `chown -R` made the next start count as a move](bugs/disk-57-chown-counts-as-a-move.md)
+- [disk-190: a backup made as the manual said lost about 100 final rounds](bugs/disk-190-backup-of-a-running-peer.md)
+- [disk-300, disk-301: a restore changed final labels once the host's records were gone](bugs/disk-300-restore-without-a-host-record.md)
+- [disk-302: `chown -R` or a logout stopped a network that had its quorum](bugs/disk-302-chown-or-logout-stops-a-network.md)
+- [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
+- [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
+- [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
+- [hang-3: a counting holder behind a path MTU black hole stalls the round](bugs/hang-3-mtu-black-hole.md)
+- [hang-4: partial links stall a round although 60% of the peers are fully connected](bugs/hang-4-partial-links-stall-round.md)
+- [hang-5: a tally part above 48 MiB is never delivered](bugs/hang-5-tally-part-exceeds-frame.md)
+- [hang-6, continued: a server is suspected while its pong waits behind data for other peers](bugs/hang-6-queue-for-other-peers.md)
+- [hang-6: thin links collapse with no fault](bugs/hang-6-thin-links-collapse.md)
+- [hang-7: after a mass loss, a large proposal reaches no quorum of an outbound-only fleet](bugs/hang-7-large-proposal-misses-phones.md)
+- [hang-8: relays that the phones cannot reach stall a connected quorum](bugs/hang-8-relays-that-phones-cannot-reach.md)
+- [hang-9: a server that is catching up blocks aborts and joins](bugs/hang-9-catching-up-blocks-polls.md)
+- [hang-10: A phone with short visits never catches up](bugs/hang-10-interrupted-catch-up.md)
+- [hang-11: After a key rotation, a joined peer with an empty disk does not catch up](bugs/hang-11-catch-up-after-a-rotation.md)
+- [hang-40: The target timeout starts again under another proposer](bugs/hang-40-target-timeout-restarts.md)
+- [hang-41: partial links cause a false `no_quorum`](bugs/hang-41-heartbeats-of-two-roots.md)
+- [hang-42: a round stalls when its only holder reaches no other server](bugs/hang-42-holder-without-servers.md)
+- [hang-43: pending removals exceeded the frame limit](bugs/hang-43-removals-exceed-frame.md)
+- [hang-44: a delegate that receives no full-sized packet from the phones stalls the round](bugs/hang-44-mtu-black-hole-at-a-delegate.md)
+- [hang-50: a leader that reaches the phones but no other server keeps every starting peer at 503](bugs/hang-50-leader-without-servers.md)
+- [hang-51: the phones of a cell with fewer than three servers ping other phones for ever](bugs/hang-51-phones-ping-phones.md)
+- [hang-52: partly connected servers make the aborts repeat one or two layouts](bugs/hang-52-alternating-layouts.md)
+- [hang-60: a poll with fallbacks takes minutes to complete](bugs/hang-60-nested-relay-fallbacks.md)
+- [hang-61: a peer that keeps returning holds a cell open for ever](bugs/hang-61-endless-carry-over.md)
+- [hang-62: phones reach their leader, but no holder](bugs/hang-62-leader-without-holders.md)
+- [hang-63: the pings of many phones fill a server's thin uplink](bugs/hang-63-pings-fill-a-thin-uplink.md)
+- [hang-64: a voter stays with a leader that reaches too few holders](bugs/hang-64-voter-stays-with-a-blocked-leader.md)
+- [hang-70: with two cut links, every round was aborted once](bugs/hang-70-renewal-in-every-round.md)
+- [hang-71: a removal from a phone stalled while its leader reached no other server](bugs/hang-71-removal-at-a-leader-without-servers.md)
+- [hang-72: a partly connected server that was the only holder stalled the round for ever](bugs/hang-72-abort-waits-for-running-voters.md)
+- [hang-73: a backup leader kept duelling with the leader after its cause had ended](bugs/hang-73-backup-keeps-leading.md)
+- [hang-74: proposers preempted each other for minutes when each phase was slow](bugs/hang-74-proposers-preempt-slow-phases.md)
+- [hang-80: slow phones kept idle servers overloaded](bugs/hang-80-slow-phones-look-like-an-overload.md)
+- [hang-90: no phone dialled a returned server that reached only the phones, so a connected quorum stalled](bugs/hang-90-phones-dial-no-omitted-server.md)
+- [hang-110: brief suspicions of a leader kept its backup from ever taking over](bugs/hang-110-suspicions-restart-the-takeover.md)
+- [hang-130: phones that keep joining aborted every attempt before its carry-over ended](bugs/hang-130-joins-restart-the-carry-over.md)
+- [hang-131: confirmations did not pass between servers that only phones link](bugs/hang-131-confirmations-do-not-cross-phones.md)
+- [hang-132: a tally that needs over 300 s was aborted in every attempt](bugs/hang-132-slow-tally-aborts-every-attempt.md)
+- [hang-133: a round of a bare quorum of a large fleet misses the simulator's limit](bugs/hang-133-slow-round-of-a-bare-quorum.md)
+- [hang-134: three seeds missed the simulator's limits for progress](bugs/hang-134-untraced-seeds.md)
+- [hang-140: a phone's report kept a cell open whose servers the proposer did not reach](bugs/hang-140-phone-hides-unreachable-cell.md)
+- [hang-141: finished attempts were aborted, because their result was proposed in a superseded ballot](bugs/hang-141-result-proposed-in-superseded-ballot.md)
+- [hang-142: a wiped phone of the simulator knew none of the servers that had joined](bugs/hang-142-simulated-wipe-lost-contacts.md)
+- [hang-150: a cell with all possible votes waited 6 minutes for a tunnel whose forwarder had stopped](bugs/hang-150-search-waits-for-an-unneeded-tunnel.md)
+- [hang-151: waiting phones kept a cell without a quorum of holders from being aborted](bugs/hang-151-phones-deny-a-blocked-cell.md)
+- [hang-180: after a partition had healed, a large fleet overloaded itself](bugs/hang-180-traffic-after-a-partition.md)
+- [hang-181: a proposer waited 45 s for a competitor that had stopped](bugs/hang-181-backoff-after-a-partition.md)
+- [hang-182: a server that kept restarting with an empty disk aborted every attempt](bugs/hang-182-crash-loop-with-an-empty-disk.md)
+- [hang-183: a leader that keeps losing its disk stalls a slow carry-over (open)](bugs/hang-183-crash-loop-of-a-leader.md)
+- [hang-184: `first_missing_round` stayed set for minutes after a partition](bugs/hang-184-stale-suspicions-end-one-by-one.md)
+- [hang-200: each attempt rebuilt and kept the layouts of all earlier ones](bugs/hang-200-layouts-of-aborted-attempts.md)
+- [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md)
+- [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md)
+- [hang-221: a proposer in a crash loop stalls a round (open)](bugs/hang-221-crash-loop-of-a-proposer.md)
+- [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
+- [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
+- [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
+- [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
+- [learn-4: A learner lost labels after more than 200 missed rounds](bugs/learn-4-long-absence.md)
+- [learn-5: A refused checkpoint changed the learner](bugs/learn-5-refused-checkpoint.md)
+- [learn-6: A checkpoint of rounds that were decided again was accepted](bugs/learn-6-checkpoint-of-another-chain.md)
+- [learn-7: Deleted text was still voted](bugs/learn-7-deleted-text.md)
+- [learn-8: Elected words did not reach phones that kept an earlier model](bugs/learn-8-elected-words.md)
+- [learn-9: The loop trusted a peer that was catching up](bugs/learn-9-status-while-catching-up.md)
+- [learn-10: Reordered columns were misread](bugs/learn-10-reordered-columns.md)
+- [learn-11: The bridge merged modules with other frozen parameters or layers](bugs/learn-11-frozen-parameters.md)
+- [learn-12: An export had the merge of a round that was rolled back](bugs/learn-12-export-after-rollback.md)
+- [learn-13: A keyboard kept a model that was worse than its baseline](bugs/learn-13-two-baselines.md)
+- [learn-14: A model was judged on text that it had learned](bugs/learn-14-held-out-leak.md)
+- [learn-15: Labels for unknown words inflated the reported gain](bugs/learn-15-unknown-labels.md)
+- [learn-16: An estimator failed on probes on which it should abstain](bugs/learn-16-probes-without-evidence.md)
+- [learn-17: One emoji was several words, and some vanished](bugs/learn-17-emoji-spellings.md)
+- [learn-18: `--prefix` missed Korean keystrokes and a capital sigma](bugs/learn-18-partly-typed-words.md)
+- [learn-19: A link or a library loop bypassed the checkpoint's lock](bugs/learn-19-checkpoint-lock.md)
+- [learn-20: A bridge vote exceeded its budget](bugs/learn-20-bridge-budget.md)
+- [learn-30: An exported network ranked `<unknown>` first](bugs/learn-30-onnx-markers.md)
+- [learn-31: A pipeline that selects columns by name was refused](bugs/learn-31-columns-by-name.md)
+- [learn-32: Padded logits crashed a keyboard](bugs/learn-32-padded-logits.md)
+- [learn-33: Labels decoded wrongly with 32-bit indices](bugs/learn-33-32-bit-cells.md)
+- [learn-34: `membership install` broke the lock of `learn train`](bugs/learn-34-lock-on-replaced-file.md)
+- [learn-35: One huge value made a learner vote on every probe](bugs/learn-35-huge-feature-values.md)
+- [learn-36: The example elected wrong labels from unsigned features](bugs/learn-36-unsigned-features.md)
+- [learn-37: A learner without rows lost its model at a restart](bugs/learn-37-round-without-labels.md)
+- [learn-38: An exception of `get_state` was no `LearnerError`](bugs/learn-38-get-state-errors.md)
+- [learn-39: The loop gave up while a round waited for a cohort of phones](bugs/learn-39-cohort-of-phones.md)
+- [learn-40: `class_weight` was applied to another class](bugs/learn-40-class-weight.md)
+- [learn-41: A late learner could not pass a round whose labels are lost](bugs/learn-41-lost-labels.md)
+- [learn-42: a forked worker locked a loop out of its own checkpoint](bugs/learn-42-forked-worker-keeps-lock.md)
+- [learn-43: class parameters hit another class on a peer that lacks one](bugs/learn-43-parameters-with-missing-classes.md)
+- [learn-44: `predict_names` turned an abstention into the last class](bugs/learn-44-name-of-an-abstention.md)
+- [learn-45: the bridge merged modules with other settings or unsaved buffers](bugs/learn-45-settings-and-unsaved-buffers.md)
+- [learn-46: An unreadable text displaced both stored models](bugs/learn-46-unreadable-text.md)
+- [learn-47: A phone's learner does not pass a lost round](bugs/learn-47-lost-labels-on-a-phone.md)
+- [learn-48: An older model of a format-1 checkpoint is judged without its merges](bugs/learn-48-merges-of-format-1.md)
+- [learn-49: A round without labels made a `FeatureLearner` forget its labels](bugs/learn-49-round-without-labels.md)
+- [learn-50: with unsorted class names, a threshold applied to the opposite class](bugs/learn-50-order-of-class-names.md)
+- [learn-51: weights inside `OneVsRestClassifier` were dropped](bugs/learn-51-weights-of-binary-members.md)
+- [learn-52: a frozen classifier voted the wrong class](bugs/learn-52-frozen-classifier.md)
+- [learn-53: after a deletion, the keyboard was judged on text that it had voted](bugs/learn-53-voted-text-is-held-out.md)
+- [learn-54: the bridge merged layers with other activation functions](bugs/learn-54-activation-functions.md)
+- [learn-55: a checkpoint could not be saved under a native application's signal handler](bugs/learn-55-native-signal-handler.md)
+- [learn-56: a learner that started while its peer slept gave up after one hour](bugs/learn-56-peer-sleeps-at-the-start.md)
+- [learn-57: `learn train` did not restart while its text was deleted](bugs/learn-57-restart-without-text.md)
+- [learn-58: After an edit, `evaluate` judged other weights than `predict` used](bugs/learn-58-judged-model-is-not-the-predicting-one.md)
+- [learn-59: a scorer optimized the opposite class](bugs/learn-59-classes-in-scorers.md)
+- [learn-60: the translation of scorers broke estimators that had worked](bugs/learn-60-scorers-that-need-no-translation.md)
+- [learn-61: voted text could still be held out](bugs/learn-61-gaps-in-the-voted-text.md)
+- [learn-100: voted messages were held out after they had moved](bugs/learn-100-moved-voted-text-is-held-out.md)
+- [learn-101: `TorchLearner` failed late or obscurely on three kinds of input](bugs/learn-101-torch-modules-fail-late.md)
+- [learn-110: after deletions, new messages counted as voted, so that no model was compared](bugs/learn-110-new-messages-count-as-voted.md)
+- [learn-170: unfreezing a layer corrupted every peer's merged parameters](bugs/learn-170-rows-shift-after-unfreezing.md)
+- [learn-171: `TorchLearner` changed the meaning of its inputs by converting them](bugs/learn-171-dtype-conversions.md)
+- [learn-172: one final label of a rare class stopped a `SklearnLearner` for good](bugs/learn-172-rare-label-stops-estimator.md)
+- [learn-173: `TorchLearner` updated the statistics of frozen batch normalization](bugs/learn-173-frozen-batch-norm-updated.md)
+- [learn-174: modules with different extra state had one architecture](bugs/learn-174-extra-state-missing-from-digest.md)
+- [learn-210: `TorchLearner` voted from integers that had wrapped around](bugs/learn-210-dtype-check-covered-one-batch.md)
+- [learn-211: a `SklearnLearner` omitted its private rows, and voted other classes near them](bugs/learn-211-private-class-omitted.md)
+- [learn-212: a keyboard without held-out text used no further labels, and lost its offsets](bugs/learn-212-keyboard-stopped-learning.md)
+- [learn-213: a keyboard whose text ends with voted messages neither compares models nor fits offsets](bugs/learn-213-no-comparison-after-reordering.md)
+- [learn-214: `TorchLearner` mishandled a layer without parameters, a wrapper, and a non-persistent sparse buffer](bugs/learn-214-three-module-variants.md)
+- [learn-250: the dtype check refused working modules](bugs/learn-250-dtype-check-refused-working-modules.md)
+- [learn-251: an evaluation showed a gain without labels](bugs/learn-251-baseline-without-offsets.md)
+- [learn-252: no fallback to the private rows with many columns](bugs/learn-252-fallback-with-many-columns.md)
+- [learn-253: a learner stops if its estimator refuses the classes of most rows](bugs/learn-253-most-rows-in-refused-classes.md)
+- [learn-254: without held-out text, an evaluation can overstate the gain of labels](bugs/learn-254-baseline-with-the-model-offsets.md)
+- [learn-255: the dtype check refused two more working modules](bugs/learn-255-dtype-check-shared-its-batches.md)
+- [learn-300: every server could read a word that one user had typed twice](bugs/learn-300-votes-spell-private-words.md)
+- [learn-301: the letters of `Quenvark!92` reached other phones](bugs/learn-301-password-letters-are-published.md)
+- [learn-302: suggestions were misspelled or fragments, and right prefixes found nothing](bugs/learn-302-misspelled-suggestions.md)
+- [learn-303: half a character disabled the whole private text](bugs/learn-303-damaged-line-disables-text.md)
+- [min-1: a cut-off 20% of the registry finalized the open round](bugs/min-1-minority-finalizes.md)
+- [min-2: after a removal, a cut-off minority finalized round after round](bugs/min-2-minority-by-removals.md)
+- [min-3: losing 3 of 5 servers stalled the other 70%](bugs/min-3-dead-servers-stall-the-fleet.md)
+- [min-50: Confirmations stay on a relay that reaches no other server](bugs/min-50-confirmations-on-a-cut-off-relay.md)
+- [min-51: the removal of a running phone is refused](bugs/min-51-running-phone-counts-as-silent.md)
+- [min-52: a server below a partly connected root never learned that a round was final](bugs/min-52-server-misses-finality.md)
+- [min-160: a cut-off minority removed recently enrolled phones, and then finalized](bugs/min-160-minority-removes-recent-joins.md)
+- [min-161: after removals and one join, exactly half of the peers finalized](bugs/min-161-join-after-removals.md)
+- [min-162: confirmations stayed on a cell leader that reached no quorum](bugs/min-162-confirmations-on-a-cut-off-leader.md)
+- [min-163: a phone that a round's decision registered was ready before it had confirmed that round](bugs/min-163-new-phone-is-ready-before-it-confirms.md)
+- [ops-1: revoking a duplicate removed the registered device](bugs/ops-1-revoking-duplicate-removes-other.md)
+- [ops-2: `keys rotate` replaced a link to the operator key](bugs/ops-2-rotation-replaces-link.md)
+- [ops-3: a failed key command had taken effect without saying so](bugs/ops-3-failed-key-command.md)
+- [ops-4: `audit` passed a forked network](bugs/ops-4-audit-passes-fork.md)
+- [ops-5: `install` ignored a certificate with a new index](bugs/ops-5-second-certificate-ignored.md)
+- [ops-6: a refused removal dropped its servers from all later contacts](bugs/ops-6-refused-removal-drops-contacts.md)
+- [ops-7: `stop` ended another network's peer, and `export` copied a running one](bugs/ops-7-peers-found-by-command-line.md)
+- [ops-8: `sign --peer` issued an index twice](bugs/ops-8-signer-trusts-stale-peer.md)
+- [ops-9: `audit` failed a correct round](bugs/ops-9-audit-with-shared-api-port.md)
+- [ops-10: a removed device showed as `catching_up`](bugs/ops-10-removed-device.md)
+- [ops-11: two devices with one index were taken for one key](bugs/ops-11-duplicate-index-as-duplicate-key.md)
+- [ops-12: `sign` created a cohort from another letter case](bugs/ops-12-cohort-spelling.md)
+- [ops-13: one index near 2^20 doubled every peer's memory](bugs/ops-13-large-index-memory.md)
+- [ops-20: a killed `cluster init` left an existing directory incomplete](bugs/ops-20-interrupted-init.md)
+- [ops-21: a roster in another single-byte encoding is misread](bugs/ops-21-single-byte-encodings.md)
+- [ops-22: two demos could choose one port](bugs/ops-22-demos-share-a-port.md)
+- [ops-23: an integer `straggler_timeout_seconds` was said to change the genesis digest](bugs/ops-23-integer-timeout.md)
+- [ops-30: `keys submit` hid a skipped revocation](bugs/ops-30-overtaken-key-order.md)
+- [ops-31: SIGHUP interrupted a peer in the middle of an event](bugs/ops-31-hangup-inside-an-event.md)
+- [ops-50: after a recovery, every signing command failed](bugs/ops-50-ledger-of-an-abandoned-chain.md)
+- [ops-51: a recovery silently reverted a key revocation and a removal](bugs/ops-51-recovery-reverts-revocations.md)
+- [ops-52: `audit` failed a correct network whose first peer was cut off](bugs/ops-52-audit-through-a-cut-off-peer.md)
+- [ops-53: the manual's backups could not restart a network that had lost every server](bugs/ops-53-no-server-key-is-left.md)
+- [ops-54: `peer run` could ignore a SIGTERM during its start](bugs/ops-54-signal-lost-at-start.md)
+- [ops-60: commands timed out without naming the missing quorum](bugs/ops-60-timeouts-without-a-cause.md)
+- [ops-61: a phone that the servers refused reported `isolated`](bugs/ops-61-void-certificate-as-isolated.md)
+- [ops-62: phones gave an abandoned chain to a server with a new disk](bugs/ops-62-abandoned-chain-returns.md)
+- [ops-63: a peer with a full disk called any vote of a final round pending](bugs/ops-63-pending-vote-in-a-final-round.md)
+- [ops-70: a wait for confirmations hid the loss of most disks](bugs/ops-70-no-quorum-during-confirmations.md)
+- [ops-71: the ledger did not know the peers that a recovery had removed](bugs/ops-71-lost-peers-not-in-the-ledger.md)
+- [ops-72: `cluster recover` reported a recovery of a healthy network](bugs/ops-72-ordinary-decision-as-recovery.md)
+- [ops-73: a dead server's removal waited although `first_missing_round` had been null](bugs/ops-73-removal-after-a-disk-replacement.md)
+- [ops-100: a peer that was paused when `cluster start` returned exited](bugs/ops-100-paused-peer-exits-with-its-launcher.md)
+- [ops-101: `audit` failed a correct round if one phone could not fetch its labels](bugs/ops-101-audit-fails-for-a-phone-without-labels.md)
+- [ops-102: a recovery decided a final round again although a running phone had it](bugs/ops-102-recovery-misses-a-running-phone.md)
+- [ops-103: an enrollment key signed a second spelling of a cohort](bugs/ops-103-enrollment-key-lacks-cohorts.md)
+- [ops-104: a repeated `cluster recover` did not report reverted key orders](bugs/ops-104-repeated-recovery-hides-key-orders.md)
+- [ops-160: while a round awaited confirmations, `membership list` omitted a peer and `cluster recover` named the wrong round](bugs/ops-160-commands-during-confirmations.md)
+- [ops-161: dozens of aborts in one round overload the servers of a large fleet (open)](bugs/ops-161-many-aborts-overload-servers.md)
+- [ops-190: lost recent labels made a recovery impossible](bugs/ops-190-lost-labels-block-recovery.md)
+- [ops-191: discarding rounds hid the kept one, or a server's own join](bugs/ops-191-discarded-rounds.md)
+- [ops-300: the documented cleanup removed every original server](bugs/ops-300-refused-batch-removes-the-servers.md)
+- [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
+- [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)
+- [page-2: a dead cohort was hidden among more than 12](bugs/page-2-dead-cohort-hidden.md)
+- [page-3: an outage named no missing peer](bugs/page-3-outage-names-no-peer.md)
+- [page-4: the dashboard contradicted itself or left things unexplained](bugs/page-4-contradictory-sentences.md)
+- [page-5: the demo's report was misleading](bugs/page-5-demo-report.md)
+- [page-50: the dashboard hid the cohort that blocked the round](bugs/page-50-blocking-cohort-hidden.md)
+- [page-51: a stall without a trusted quorum needed "no action"](bugs/page-51-untrusted-quorum-before-the-first-vote.md)
+- [page-52: the status waited for phones after all of them had voted](bugs/page-52-target-beyond-the-phones.md)
+- [page-53: a lost round hid the label shares of all older rounds](bugs/page-53-lost-round-hides-older-shares.md)
+- [page-54: a running dashboard showed a round that a recovery had decided again](bugs/page-54-abandoned-round-stays.md)
+- [page-55: the critical alert missed a stall, and fired in a healthy network](bugs/page-55-critical-alert-counts-peers.md)
+- [ret-1: a short pause of a leaving server lost final labels](bugs/ret-1-paused-leaving-server.md)
+- [ret-2: a reboot after `submit` skipped the handover](bugs/ret-2-restart-after-submit.md)
+- [ret-3: the handover ignored a new server that was down](bugs/ret-3-stopped-new-server.md)
+- [ret-4: a paused submitter ended the handover](bugs/ret-4-paused-submitter.md)
+- [ret-5: removing stopped servers destroyed tallies, and `submit` reported success](bugs/ret-5-stopped-servers.md)
+- [ret-6: a stop within 1 s of a removal ended the network](bugs/ret-6-stop-after-removal.md)
+- [ret-7: after a clean replacement of the servers, a loss of 30% took tallies](bugs/ret-7-uneven-repairers.md)
+- [ret-8: joins added no redundancy to old rounds](bugs/ret-8-joins-add-no-redundancy.md)
+- [ret-9: replacing disks by the manual lost recreated fragments](bugs/ret-9-absence-from-the-chain.md)
+- [ret-10: a round from an outage did not survive a loss of 30%](bugs/ret-10-round-from-an-outage.md)
+- [ret-11: one replaced disk lost a tally with small cells](bugs/ret-11-cells-of-one-holder.md)
+- [ret-12: `first_missing_round` was null on a peer that was not ready](bugs/ret-12-null-while-not-ready.md)
+- [ret-13: lost labels blocked the replacement of disks, and a lost tally was not reported](bugs/ret-13-lost-rounds.md)
+- [ret-14: a refused batch cancelled an accepted removal](bugs/ret-14-refused-batch.md)
+- [ret-15: `submit` printed "applied" for a removal that was dropped](bugs/ret-15-dropped-removal.md)
+- [ret-16: a batch that included the submitting peer was half applied](bugs/ret-16-batch-with-submitter.md)
+- [ret-17: phones that slept through a server replacement were stranded](bugs/ret-17-stranded-phones.md)
+- [ret-18: after one round's labels were lost, a handover lost those of all others](bugs/ret-18-lost-round-in-handover.md)
+- [ret-19: removing 160 of 170 servers made tallies unreadable](bugs/ret-19-large-removal-batch.md)
+- [ret-30: a handover ignored the acknowledged votes of the open round](bugs/ret-30-open-round-votes.md)
+- [ret-31, ret-32: after an outage, one disk had the only copy while `first_missing_round` was null](bugs/ret-31-returned-server-has-no-share.md)
+- [ret-33: a stopped server was removed with the only copy of the open round's votes](bugs/ret-33-removal-without-a-carry-over.md)
+- [ret-34: a wiped peer could not find the replaced servers](bugs/ret-34-wiped-peer-lacks-contacts.md)
+- [ret-35: a lost tally that a backup brought back was never repaired](bugs/ret-35-lost-tally-returns.md)
+- [ret-36: an unrecorded `--confirm-loss` was reported as recorded](bugs/ret-36-unrecorded-confirmation.md)
+- [ret-37: a timeout had the words of a refusal](bugs/ret-37-timeout-worded-as-refusal.md)
+- [ret-39: after a removal, `first_missing_round` stayed at the open round](bugs/ret-39-open-round-stays-missing.md)
+- [ret-40: a refused batch was applied in part](bugs/ret-40-refused-batch-applied-in-part.md)
+- [ret-41: a dead server suppressed the warning of stranded phones](bugs/ret-41-dead-server-counts-as-contact.md)
+- [ret-42: a running server of a `--confirm-loss` batch was removed before its handover](bugs/ret-42-confirmation-outlives-an-answer.md)
+- [ret-50: no warning of a stranded phone if an enrollment key signed the new servers](bugs/ret-50-index-order-hides-stranded-phone.md)
+- [ret-51: an upgrade forgot a removal in progress](bugs/ret-51-upgrade-forgets-leaving-server.md)
+- [ret-52: the server with the only copy reported null once the shares were assigned](bugs/ret-52-share-confirmations.md)
+- [ret-53: a failed search counted as a finished carry-over](bugs/ret-53-failed-search.md)
+- [ret-54: a tally was lost although every voter had its vote](bugs/ret-54-tally-lost-although-voters-have-it.md)
+- [ret-55: an upgrade forgot a removal if the remaining server started late](bugs/ret-55-unsigned-removal-without-a-successor.md)
+- [ret-60: during a handover, a round does not survive the loss of 30% of the registered peers](bugs/ret-60-margin-ignores-leaving-peers.md)
+- [ret-70: after a short cut, a holder lacked a vote while `first_missing_round` was null](bugs/ret-70-short-cut-of-a-holder.md)
+- [ret-71: nobody waited for the old holders of several cells, or of a large one](bugs/ret-71-old-holders-of-larger-networks.md)
+- [ret-72: the status permitted the replacement of every disk, if the servers stayed down](bugs/ret-72-disk-of-a-stopped-server.md)
+- [ret-73: a decision ended the wait for a server with a new disk](bugs/ret-73-omitted-server-with-a-new-disk.md)
+- [ret-74: after a rolling restart, outbound-only phones kept `first_missing_round` set](bugs/ret-74-phone-reports-restarted-servers.md)
+- [ret-75: a holder that had missed votes counted because the decision listed it](bugs/ret-75-listed-holder-lacks-votes.md)
+- [ret-76: a cell of 12 or more servers ignored every unrepaired disk](bugs/ret-76-new-disks-of-a-large-cell.md)
+- [ret-110: losing every copy of a recent round's labels stops the network for good](bugs/ret-110-lost-recent-labels-stop-the-network.md)
+- [ret-240: a server does not fetch lost labels from running phones](bugs/ret-240-lost-labels-not-fetched-from-running-phones.md)
+- [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
+- [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
+- [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
+- [trust-2: a voter can make two vectors with one id](bugs/trust-2-short-vote-ids.md)
+- [vote-1: an abort drops acknowledged votes that can be rebuilt](bugs/vote-1-partial-link-drops-carried-vote.md)
+- [vote-2: after an abort, a refused vector is counted in place of the acknowledged one](bugs/vote-2-abort-carries-refused-vector.md)
+- [vote-3: a second vector blocks the carry-over of the first](bugs/vote-3-second-vector-blocks-carry-over.md)
+- [vote-4: one TCP reset excludes a running voter](bugs/vote-4-reset-excludes-running-voter.md)
+- [vote-5: one peer that reaches only the proposer aborts attempt after attempt](bugs/vote-5-partial-link-repeats-aborts.md)
+- [vote-6: an attempt aborts for a vote that is not lost](bugs/vote-6-abort-for-vote-that-is-not-lost.md)
+- [vote-7: a phone with an intact disk gets 202 for ever for a counted vote](bugs/vote-7-repeated-vote-pending-with-intact-disk.md)
+- [vote-8: a second vector gets 202 for hours, or for ever](bugs/vote-8-second-vector-gets-no-definite-answer.md)
+- [vote-9: a phone that reads a tally misses the next round](bugs/vote-9-tally-read-excludes-outbound-voter.md)
+- [vote-30: votes are not carried over although a holder with a full copy has returned](bugs/vote-30-returned-holder-is-not-asked.md)
+- [vote-31: the round stays undecided if the proposer and the leader crash during the proposal](bugs/vote-31-roles-lost-during-proposal.md)
+- [vote-32: a round stays open after its first leader and proposer return](bugs/vote-32-both-backups-yield.md)
+- [vote-33: a carry-over saturates thin links, and its timeout drops acknowledged votes](bugs/vote-33-slow-carry-over.md)
+- [vote-34: a leader's power loss between rounds excluded the running phones](bugs/vote-34-power-loss-between-rounds.md)
+- [vote-35: a refused vector replaced the acknowledged one after an abort](bugs/vote-35-refused-vector-takes-the-slot.md)
+- [vote-50: a server that reached only the phones aborted an attempt, which dropped acknowledged votes](bugs/vote-50-omitted-server-aborts-a-healthy-attempt.md)
+- [vote-60: a vote of a final round was acknowledged before its admission was durable](bugs/vote-60-answer-before-fsync.md)
+- [vote-100: the request that submitted a counted vote got 409 `vote_unknown`](bugs/vote-100-counted-vote-gets-vote-unknown.md)
+- [vote-101: a cell closed without acknowledged votes although their holders were running](bugs/vote-101-running-holder-counts-as-unreachable.md)
+- [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md)
+- [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
+- [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)
