@@ -1,10 +1,8 @@
-import subprocess
-
 import pytest
 
-from tests.clients.java import compile_library
+from tests.clients.java import compile_library, start_command_loop
 from tests.clients.mock_network import TASK, serve_mock_network
-from tests.clients.phones import JavaPhone
+from tests.clients.phones import JavaPhone, PythonPhone
 
 
 @pytest.fixture(scope="session")
@@ -14,19 +12,7 @@ def java_command(tmp_path_factory):
 
 @pytest.fixture(scope="session")
 def run_java_phone(java_command):
-    """A function that runs a command of `CommandLinePhone` in a shared JVM."""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([*java_command, "CommandLoop"], text=True, **pipes) as process:
-
-        def run_command(*arguments):
-            print(*arguments, sep="\t", file=process.stdin, flush=True)
-            lines = []
-            for line in process.stdout:
-                if line.startswith("exit "):
-                    return lines
-                lines.append(line.strip())
-            raise AssertionError(f"the JVM has ended after {lines}")
-
+    with start_command_loop(java_command) as run_command:
         yield run_command
 
 
@@ -36,10 +22,13 @@ def network(tmp_path):
         yield network
 
 
-@pytest.fixture(params=["java"])
+@pytest.fixture(params=["java", "python"])
 def phone(request, tmp_path, network):
     """An enrolled phone of each implementation."""
-    runners = map(request.getfixturevalue, ["java_command", "run_java_phone"])
-    phone = JavaPhone(tmp_path / "phone", TASK, *runners)
+    if request.param == "java":
+        runners = map(request.getfixturevalue, ["java_command", "run_java_phone"])
+        phone = JavaPhone(tmp_path / "phone", TASK, *runners)
+    else:
+        phone = PythonPhone(tmp_path / "phone", TASK)
     network.enroll_phone(phone)
     return phone

@@ -1,5 +1,6 @@
 """Compiles and runs clients/java."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -32,3 +33,24 @@ def run_program(command):
     return subprocess.run(
         command, check=True, stdout=subprocess.PIPE, text=True, timeout=HANG_TIMEOUT_SECONDS
     ).stdout
+
+
+@contextlib.contextmanager
+def start_command_loop(java_command):
+    """Yield a function that runs a command of `CommandLinePhone`, always in the same JVM."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*java_command, "CommandLoop"], text=True, **pipes) as process:
+
+        def run_command(*arguments):
+            print(*arguments, sep="\t", file=process.stdin, flush=True)
+            lines = []
+            for line in process.stdout:
+                if line.startswith("exit "):
+                    return lines
+                lines.append(line.strip())
+            raise AssertionError(f"the JVM has ended after {lines}")
+
+        try:
+            yield run_command
+        finally:
+            process.kill()

@@ -23,7 +23,6 @@ from tallynet.cluster import roster
 from tallynet.cluster.creation import create_cluster
 from tallynet.cluster.export import export_cluster
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME
-from tallynet.cluster.gateways import SERVER_LIST_NAME
 from tallynet.cluster.launcher import START_TIMEOUT_SECONDS, StartProgress, start_cluster
 from tallynet.cluster.locks import require_unlocked
 from tallynet.cluster.manifest import OPERATOR_KEY_NAME, Cluster
@@ -37,7 +36,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.protocol.records.handover import format_ranges, merge_ranges
 from tallynet.protocol.records.registry import compute_share
 from tallynet.runtime.api.bodies import PeerStatus
-from tallynet.runtime.directory import has_peer_run
+from tallynet.runtime.directory import SERVER_LIST_NAME, has_peer_run
 from tallynet.runtime.documents import encode_document
 
 DEFAULTS = Settings()

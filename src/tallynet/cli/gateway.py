@@ -8,11 +8,12 @@ from tallynet.cli.options import EXISTING_DIRECTORY, EXISTING_FILE, OUTPUT_FILE,
 from tallynet.cli.signing import check_output_path
 from tallynet.client import Client
 from tallynet.cluster.gateway_authority import GatewayAuthority, read_tls_root
-from tallynet.cluster.gateways import SERVER_LIST_NAME, GatewayRequest, enable_gateway
+from tallynet.cluster.gateways import GatewayRequest, enable_gateway
 from tallynet.cluster.server_lists import sign_server_list, submit_server_list
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.tickets import issue_tickets
 from tallynet.formatting import format_peers
+from tallynet.runtime.directory import SERVER_LIST_NAME
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.runtime.gateway.config import TLS_CERTIFICATE_NAME, GatewayConfig

@@ -11,11 +11,17 @@ import click
 import numpy as np
 
 from tallynet.cli.learn_models import (
+    check_training_text,
     create_format_1_model,
     create_keyboard,
+    create_learner,
     import_torch,
-    watch_format_1_text,
+    model_option,
+    task_option,
+    training_checkpoint_option,
+    training_text_option,
 )
+from tallynet.cli.learn_visit import visit_and_learn
 from tallynet.cli.options import (
     EXISTING_DIRECTORY,
     EXISTING_FILE,
@@ -34,9 +40,8 @@ from tallynet.learning.keyboard.learner import Keyboard, Metrics
 from tallynet.learning.keyboard.neural import create_embedding_bridge
 from tallynet.learning.keyboard.task import KeyboardTask
 from tallynet.learning.learner import State
-from tallynet.learning.next_word import NextWordModel
 from tallynet.learning.task import Task
-from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, TextWatcher, read_lines
+from tallynet.learning.text import DEFAULT_MINIMUM_LABEL_VOTES, MARKERS, read_lines
 from tallynet.learning.text_task import Vocabulary, read_text_task
 from tallynet.learning.training_loop import RoundOutcome, TrainingLoop
 from tallynet.protocol.genesis import MAXIMUM_PROBE_COUNT
@@ -44,18 +49,8 @@ from tallynet.runtime.directory import KEY_NAME
 from tallynet.runtime.files import lock_exclusively, replace_file
 from tallynet.tally.vector import ABSTAIN
 
-task_option = click.option(
-    "--task", "task_path", type=EXISTING_FILE, required=True, help="Output of `learn build`."
-)
 text_option = click.option(
     "--text", "text_path", type=EXISTING_FILE, required=True, help="This peer's private text."
-)
-model_option = click.option(
-    "--model",
-    "model_name",
-    type=click.Choice(["count", "pretrained", "neural"]),
-    default="count",
-    help="`pretrained` needs a task built with --pretrain.",
 )
 checkpoint_option = click.option(
     "--checkpoint",
@@ -68,6 +63,9 @@ checkpoint_option = click.option(
 @click.group()
 def learn() -> None:
     """Train a next-word model on text. Text files are UTF-8, with one message per line."""
+
+
+learn.add_command(visit_and_learn)
 
 
 @learn.command("build")
@@ -176,20 +174,8 @@ def _add_network(task: KeyboardTask, bridge_settings: dict[str, int] | None) -> 
 @learn.command("train")
 @click.argument("peer_directory", type=EXISTING_DIRECTORY)
 @task_option
-@click.option(
-    "--text",
-    "text_path",
-    type=click.Path(dir_okay=False, readable=False, path_type=Path),
-    required=True,
-    help="This peer's private text. It must be readable until the checkpoint exists.",
-)
-@click.option(
-    "--checkpoint",
-    "checkpoint_path",
-    type=OUTPUT_FILE,
-    required=True,
-    help="Written after each round. Training resumes from it.",
-)
+@training_text_option
+@training_checkpoint_option
 @click.option("--rounds", "last_round", type=ROUND_NUMBER, required=True, help="The last round.")
 @model_option
 @vote_on_every_probe_option
@@ -210,8 +196,7 @@ def train_model(
     timeout: float | None,
 ) -> None:
     """Vote and learn through the peer of PEER_DIRECTORY. New text is read in every round."""
-    if not (os.path.exists(text_path) or os.path.exists(checkpoint_path)):
-        raise click.BadParameter(f"File '{text_path}' does not exist.", param_hint="'--text'")
+    check_training_text(text_path, checkpoint_path)
     logging.basicConfig(level=logging.INFO, format="%(message)s")
     client = Client.from_peer_directory(peer_directory)
     message = f"another `learn train` uses the peer in {peer_directory}; a peer has one vote"
@@ -219,25 +204,16 @@ def train_model(
     # The key is the only file of a peer directory that no command replaces.
     with lock_exclusively(peer_directory / KEY_NAME, message), lock_checkpoint(target_path):
         task = read_text_task(task_path)
-        learner: Keyboard | NextWordModel
-        watcher: TextWatcher | None
-        if isinstance(task, Task):
-            learner, watcher = watch_format_1_text(
-                model_name, task, text_path, target_path.exists(), votes_on_every_probe
-            )
-        elif votes_on_every_probe:
-            raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
-        else:
-            is_new = not target_path.exists()
-            learner = create_keyboard(model_name, task, text_path, requires_text=is_new)
-            watcher = None
+        learner, prepare_vote = create_learner(
+            model_name, task, text_path, target_path.exists(), votes_on_every_probe
+        )
         loop = TrainingLoop(
             learner,
             task,
             client,
             target_path,
             timeout_seconds=timeout,
-            prepare_vote=watcher.reload_text if watcher else lambda: None,
+            prepare_vote=prepare_vote,
         )
         while loop.completed_round < last_round:
             click.echo(_format_outcome(loop.run_round(last_round), task.bridge is not None))

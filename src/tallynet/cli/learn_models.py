@@ -1,8 +1,13 @@
 """Creates the model that the options of `tallynet learn` name. PyTorch is imported on demand."""
 
 import importlib.util
+import os
+from collections.abc import Callable
 from pathlib import Path
 
+import click
+
+from tallynet.cli.options import EXISTING_FILE, OUTPUT_FILE
 from tallynet.errors import OperatorError
 from tallynet.learning.checkpoint import restore_checkpoint
 from tallynet.learning.count_model import CountModel
@@ -14,6 +19,55 @@ from tallynet.learning.next_word import Examples, NextWordModel
 from tallynet.learning.task import Task
 from tallynet.learning.text import TextWatcher, read_lines
 from tallynet.learning.text_task import Vocabulary
+
+task_option = click.option(
+    "--task", "task_path", type=EXISTING_FILE, required=True, help="Output of `learn build`."
+)
+model_option = click.option(
+    "--model",
+    "model_name",
+    type=click.Choice(["count", "pretrained", "neural"]),
+    default="count",
+    help="`pretrained` needs a task built with --pretrain.",
+)
+training_text_option = click.option(
+    "--text",
+    "text_path",
+    type=click.Path(dir_okay=False, readable=False, path_type=Path),
+    required=True,
+    help="This peer's private text. It must be readable until the checkpoint exists.",
+)
+training_checkpoint_option = click.option(
+    "--checkpoint",
+    "checkpoint_path",
+    type=OUTPUT_FILE,
+    required=True,
+    help="Written after each round. Training resumes from it.",
+)
+
+
+def check_training_text(text_path: Path, checkpoint_path: Path) -> None:
+    if not (os.path.exists(text_path) or os.path.exists(checkpoint_path)):
+        raise click.BadParameter(f"File '{text_path}' does not exist.", param_hint="'--text'")
+
+
+def create_learner(
+    model_name: str,
+    task: KeyboardTask | Task,
+    text_path: Path,
+    has_checkpoint: bool,
+    votes_on_every_probe: bool,
+) -> tuple[Keyboard | NextWordModel, Callable[[], None]]:
+    """Return the model to train, and the function to call before each of its votes."""
+    if isinstance(task, Task):
+        model, watcher = watch_format_1_text(
+            model_name, task, text_path, has_checkpoint, votes_on_every_probe
+        )
+        return model, watcher.reload_text
+    if votes_on_every_probe:
+        raise click.UsageError("--vote-on-every-probe is only for tasks of release 0.1.")
+    keyboard = create_keyboard(model_name, task, text_path, requires_text=not has_checkpoint)
+    return keyboard, lambda: None
 
 
 def create_keyboard(

@@ -23,6 +23,7 @@ SUBCOMMANDS = {
     "round": "tallynet.cli.round:round_group",
     "simulate": "tallynet.cli.simulate:run_simulations",
     "simulate-fleet": "tallynet.cli.simulate_fleet:simulate_fleet_command",
+    "visit": "tallynet.cli.visit:visit_gateways",
 }
 TRAINING_SUBCOMMANDS = ("demo", "learn")  # their linear algebra can use every core
 

@@ -30,7 +30,7 @@ from tallynet.cluster.signing import sign_removals, sign_requests
 from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.genesis import Removal
 from tallynet.runtime.api.bodies import MemberEntry
-from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.directory import TICKET_NAME, read_genesis
 from tallynet.runtime.documents import encode_document, read_document, write_document
 
 
@@ -96,6 +96,8 @@ def install_membership(peer_directory: Path, certificates_path: Path) -> None:
         f"This is peer {member.index} of network {certificates.genesis.compute_digest().hex()}.\n"
         f"Join with `tallynet peer run {peer_directory}`."
     )
+    if (peer_directory / TICKET_NAME).exists():
+        click.echo(f"Or run no peer, and use the gateways: `tallynet visit {peer_directory}`.")
 
 
 @membership.command("revoke")

@@ -19,7 +19,9 @@ from tallynet.runtime.directory import (
     CONTACTS_NAME,
     GENESIS_NAME,
     KEY_NAME,
+    SERVER_LIST_NAME,
     STATE_NAME,
+    TICKET_NAME,
     create_peer_directory,
     load_peer_directory,
     read_contacts,
@@ -27,11 +29,14 @@ from tallynet.runtime.directory import (
 from tallynet.runtime.documents import read_document, write_document
 from tallynet.runtime.files import (
     create_staging_directory,
+    replace_file,
     stage_directory,
     sync_directory,
     write_new_file,
 )
 from tallynet.runtime.keys import generate_peer_key
+from tallynet.voter_protocol.keys import derive_signing_key
+from tallynet.voter_protocol.statements import Ticket
 
 REQUEST_NAME = "request.json"
 
@@ -84,9 +89,10 @@ def _restore_bytes(document: dict[str, Any]) -> bytes:
 def create_request(peer_directory: Path, entry: RosterEntry) -> Path:
     """Create the new `peer_directory` with a key, and return the path of its request."""
     key = generate_peer_key()
+    signing_key = derive_signing_key(key.private_key).public_key if entry.intermittent else b""
     with stage_directory(peer_directory) as staging_path:
         write_new_file(staging_path / KEY_NAME, key.private_key)
-        write_document(staging_path / REQUEST_NAME, JoinRequest(key.public_key, entry))
+        write_document(staging_path / REQUEST_NAME, JoinRequest(key.public_key, entry, signing_key))
     return peer_directory / REQUEST_NAME
 
 
@@ -113,6 +119,7 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
                     config, member=renewed, key_orders=_find_proof(certificates, renewed)
                 )
         _write_contacts(peer_directory, certificates)
+        _write_phone_files(peer_directory, certificates, config.member)
         if config != directory.config:
             write_document(peer_directory / CONFIG_NAME, config)
         return config.member
@@ -123,6 +130,7 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
         raise OperatorError(f"no certificate is for the key in {peer_directory / REQUEST_NAME}")
     config = build_peer_config(member, request.entry.api_port, _find_proof(certificates, member))
     _write_contacts(peer_directory, certificates)
+    _write_phone_files(peer_directory, certificates, member)
     with create_staging_directory(peer_directory, peer_directory / CONFIG_NAME) as staging_path:
         source = staging_path / "peer"
         create_peer_directory(source, config, (peer_directory / KEY_NAME).read_bytes(), genesis)
@@ -132,6 +140,20 @@ def install_certificate(peer_directory: Path, certificates: Certificates) -> Mem
                 (source / name).replace(peer_directory / name)
                 sync_directory(peer_directory)
     return member
+
+
+def encode_ticket(network_id: bytes, member: Member) -> bytes:
+    authorization = msgspec.msgpack.encode(member)
+    return Ticket(network_id, member.index, member.signing_key, authorization).encode_record()
+
+
+def _write_phone_files(peer_directory: Path, certificates: Certificates, member: Member) -> None:
+    """With these, a phone can visit the network's gateways in place of running a peer."""
+    *_, keyring = certificates.first_keyring.iterate_successors(certificates.key_orders)
+    if member.signing_key and keyring.server_lists:
+        server_list = keyring.server_lists[-1].signed.encode_record()
+        replace_file(peer_directory / SERVER_LIST_NAME, server_list)
+        replace_file(peer_directory / TICKET_NAME, encode_ticket(keyring.network_id, member))
 
 
 def _write_contacts(peer_directory: Path, certificates: Certificates) -> None:

@@ -16,7 +16,7 @@ from tallynet.cluster.roster import LOOPBACK_HOST, MAX_PORT, RosterEntry, normal
 from tallynet.consensus.quorum import count_decision_quorum
 from tallynet.errors import OperatorError
 from tallynet.protocol.genesis import Member, Settings
-from tallynet.runtime.directory import load_peer_directory
+from tallynet.runtime.directory import SERVER_LIST_NAME, TICKET_NAME, load_peer_directory
 from tallynet.runtime.documents import write_document
 from tallynet.runtime.files import PUBLIC_FILE_MODE, create_file, replace_file
 from tallynet.runtime.gateway.config import (
@@ -30,8 +30,6 @@ from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.keys import derive_signing_key, load_public_key
 from tallynet.voter_protocol.statements import MAX_SERVER_COUNT, Server, ServerList, Ticket
 
-SERVER_LIST_NAME = "server_list.bin"
-TICKET_NAME = "ticket.bin"
 _TLS_PURPOSE = "TLS server"
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from tallynet.client import Client
 from tallynet.cluster.decisions import iterate_decisions
 from tallynet.cluster.gateway_authority import AUTHORITY_KEY_NAME, GatewayAuthority
-from tallynet.cluster.gateways import SERVER_LIST_NAME, GatewayRequest
+from tallynet.cluster.gateways import GatewayRequest
 from tallynet.cluster.key_orders import append_order
 from tallynet.cluster.ledger import read_ledger
 from tallynet.cluster.signer import Signer, open_signer
@@ -21,7 +21,7 @@ from tallynet.protocol.records.key_order import KeyOrder
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.server_lists import PublishedList
 from tallynet.runtime.api.remedies import append_fault
-from tallynet.runtime.directory import read_genesis
+from tallynet.runtime.directory import SERVER_LIST_NAME, read_genesis
 from tallynet.runtime.files import PUBLIC_FILE_MODE, replace_file
 from tallynet.voter_protocol.certificates import OPERATOR_SIGNER, Signed
 from tallynet.voter_protocol.fields import FormatError

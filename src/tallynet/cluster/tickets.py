@@ -4,15 +4,12 @@ import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
-
-from tallynet.cluster.enrollment import JoinRequest
+from tallynet.cluster.enrollment import JoinRequest, encode_ticket
 from tallynet.cluster.roster import ANY_HOST, RosterEntry
 from tallynet.cluster.signer import open_signer
 from tallynet.cluster.signing import certify_requests
 from tallynet.errors import OperatorError
 from tallynet.voter_protocol.keys import load_public_key
-from tallynet.voter_protocol.statements import Ticket
 
 
 def issue_tickets(directory: Path, public_keys: Sequence[bytes], cohort: str = "") -> list[bytes]:
@@ -32,12 +29,4 @@ def issue_tickets(directory: Path, public_keys: Sequence[bytes], cohort: str = "
         requests.append((f"public key {position}", request))
     with open_signer(directory, needs_operator=False) as signer:
         members = certify_requests(signer, requests)
-    return [
-        Ticket(
-            signer.keyring.network_id,
-            member.index,
-            member.signing_key,
-            msgspec.msgpack.encode(member),
-        ).encode_record()
-        for member in members
-    ]
+    return [encode_ticket(signer.keyring.network_id, member) for member in members]

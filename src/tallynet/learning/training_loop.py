@@ -39,6 +39,7 @@ from tallynet.learning.learner import (
     batch_rounds,
 )
 from tallynet.learning.task import BaseTask, Task
+from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import RoundRecord
 from tallynet.runtime.files import replace_file
 from tallynet.tally.vector import ABSTAIN, VectorLengthError, check_class_range
@@ -108,7 +109,7 @@ class TrainingLoop:
         prepare_vote: Callable[[], None] = lambda: None,
     ) -> None:
         self._learner = learner
-        self._steps = _adapt_learner(learner, task, Path(checkpoint_path).exists())
+        self._steps = adapt_learner(learner, task, Path(checkpoint_path).exists())
         self._task = task
         self._client = client
         self._checkpoint_path = Path(checkpoint_path).resolve()
@@ -124,8 +125,8 @@ class TrainingLoop:
 
         # Only its constant fields are used, which a peer that is catching up also knows.
         status = self._status = self._retry_request("the peer has no status", self._request_status)
-        _check_task(task, status)
-        with _wrap_learner_errors(learner, "describe_architecture", 0):
+        check_task(task, status)
+        with wrap_learner_errors(learner, "describe_architecture", 0):
             self._mergeable = _select_mergeable(learner, task)
         self._header = CheckpointHeader(
             type(learner).__name__, status.task_digest, status.genesis_digest, 0
@@ -206,7 +207,7 @@ class TrainingLoop:
         source_errors = (LearnerError, PeerTimeoutError, ChainMismatchError, api.ClientError)
         self._checkpoint_version = None
         try:
-            with _wrap_learner_errors(self._learner, "distill_labels", header.round, source_errors):
+            with wrap_learner_errors(self._learner, "distill_labels", header.round, source_errors):
                 self._steps.learn_rounds(previous, results := iterate_results())
             collections.deque(results, maxlen=0)  # the learner may not have reached their end
             self._save_learner(header)
@@ -220,7 +221,7 @@ class TrainingLoop:
         return labels, merged_row_count
 
     def _save_learner(self, header: CheckpointHeader) -> None:
-        with _wrap_learner_errors(self._learner, "get_state", header.round):
+        with wrap_learner_errors(self._learner, "get_state", header.round):
             content = encode_checkpoint(self._learner, header)
         replace_file(self._checkpoint_path, content)
         self._header = header
@@ -254,7 +255,7 @@ class TrainingLoop:
                 raise self._describe_mismatch(header, "is not final on this peer") from error
 
         self._retry_round_request(header.round, check_history)
-        with _wrap_learner_errors(self._learner, "get_state", 0):
+        with wrap_learner_errors(self._learner, "get_state", 0):
             initial_state = copy.deepcopy(dict(self._learner.get_state()))
         try:
             self._load_learner(version, header, state)
@@ -305,7 +306,7 @@ class TrainingLoop:
         if self._vote is None or self._vote.round != round_number:
             previous = self._fetch_previous_labels(round_number)
             start_time = time.monotonic()
-            with _wrap_learner_errors(self._learner, "predict_vote", round_number):
+            with wrap_learner_errors(self._learner, "predict_vote", round_number):
                 self._prepare_vote()
                 vector = api.convert_vote(self._steps.create_vote(previous))
                 if len(vector) != (probe_count := self._task.probe_count):
@@ -327,13 +328,13 @@ class TrainingLoop:
         previous_labels = self._fetch_labels(round_number - 1).labels if round_number > 1 else None
         status = self._get_ready_status()
         layout = VoteLayout(task_vote, status.class_count, status.slice_count)
-        with _wrap_learner_errors(self._learner, "get_rows", round_number):
+        with wrap_learner_errors(self._learner, "get_rows", round_number):
             return bridge.create_vote(self._mergeable, round_number, previous_labels, layout)
 
     def _merge_rows(self, result: RoundLabels) -> int:
         if self._task.bridge is None or self._mergeable is None:
             return 0
-        with _wrap_learner_errors(self._learner, "set_rows", result.round):
+        with wrap_learner_errors(self._learner, "set_rows", result.round):
             labels = result.labels[self._task.probe_count :]
             return self._task.bridge.apply_labels(self._mergeable, result.round, labels)
 
@@ -485,7 +486,7 @@ class _FixedProbeSteps:
         self._learner.distill_labels(probes, labels)
 
 
-def _adapt_learner(
+def adapt_learner(
     learner: Learner | ScheduledLearner, task: BaseTask, has_checkpoint: bool
 ) -> ScheduledLearner | _FixedProbeSteps:
     if isinstance(learner, ScheduledLearner):
@@ -502,7 +503,7 @@ def _has_long_rounds(status: api.PeerStatus) -> bool:
     return has_intermittent_peers or status.progress.quorum < status.target_vote_count
 
 
-def _check_task(task: BaseTask, status: api.PeerStatus) -> None:
+def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
     settings = task.create_settings()
     names = ("probe_count", "class_count", "averaged_probe_count")
     has_equal_sizes = all(getattr(status, name) == getattr(settings, name) for name in names)
@@ -546,7 +547,7 @@ def _select_mergeable(learner: Stateful, task: BaseTask) -> Mergeable | None:
 
 
 @contextlib.contextmanager
-def _wrap_learner_errors(
+def wrap_learner_errors(
     learner: Stateful,
     method_name: str,
     round_number: int,

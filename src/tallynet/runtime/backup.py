@@ -23,7 +23,9 @@ from tallynet.runtime.directory import (
     CONTACTS_NAME,
     GENESIS_NAME,
     KEY_NAME,
+    SERVER_LIST_NAME,
     STATE_NAME,
+    TICKET_NAME,
     load_peer_directory,
 )
 from tallynet.runtime.files import PRIVATE_DIRECTORY_MODE, create_file, stage_directory
@@ -43,7 +45,8 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
     if not source.exists():
         raise OperatorError(f"{source} does not exist, so there is no state to back up")
     with stage_directory(output_directory) as staging_path:
-        optional_names = (CONTACTS_NAME, GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME)
+        gateway_names = (GATEWAY_CONFIG_NAME, TLS_CERTIFICATE_NAME, TLS_KEY_NAME)
+        optional_names = (CONTACTS_NAME, SERVER_LIST_NAME, TICKET_NAME, *gateway_names)
         for name in (CONFIG_NAME, KEY_NAME, GENESIS_NAME, *optional_names):
             if name not in optional_names or (peer_path / name).exists():
                 shutil.copy(peer_path / name, staging_path / name)

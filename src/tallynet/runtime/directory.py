@@ -34,6 +34,8 @@ KEY_NAME = "peer.key"
 GENESIS_NAME = "genesis.msgpack"
 CONTACTS_NAME = "contacts.json"
 STATE_NAME = "state"
+SERVER_LIST_NAME = "server_list.bin"
+TICKET_NAME = "ticket.bin"
 
 
 class PeerConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,0 +1,81 @@
+# The Java and the Python phone
+
+## Problem
+
+The gateways had a protocol and no client. A keyboard needs a library without CPython, and the protocol's page claimed that it and the test vectors suffice
+to write one. Nobody had tested that claim.
+
+## The page as the only source
+
+The Java library was written from `docs/voter-protocol.md` and `spec/voter_protocol/` before any of the Python package was read. It passed all 142 vectors at
+its first run, and real gateways accepted its first requests. So the formats were complete. The rules of behavior were not: there were 13 gaps, which the page now closes.
+Those that could have done harm:
+
+| the page said | what could happen | the rule now |
+| --- | --- | --- |
+| Accept a result whose round is above `after`. | One gateway replays a later, valid certificate, and the application never sees the rounds between. A later `DecidedResult` makes `decided=1` false. | The round is `after` + 1, except a final one when the phone has sent `backlog`. |
+| Report a 4xx code once two servers have given it. | Two answers of 429 or `round_not_open` end a visit as if it were refused for good. | Only the codes that a retry cannot change |
+| Nothing on an upgraded application | Adopting its later list skips a `first_replaced_round`, and the phone keeps void labels. Ignoring it strands a phone whose URLs are all gone. | The shipped list supplies addresses; the stored one is still followed link by link. |
+| Use parts of at least 16 KiB. | Above 512 KiB, a vote exceeds the burst of 32 requests, fails over, and starts at 0 again. | At most 24 parts |
+| Nothing on lost labels | A phone without `backlog` retries that round for ever. | `labels_lost` |
+
+## Failover: the request or the visit
+
+| option | cost | problem |
+| --- | --- | --- |
+| Repeat the failed request at the next server | None | `round_closed`, `not_registered` and a new server list each need their own path back to an earlier step, each with its own backoff. The status in hand is another server's. |
+| **Begin the steps again at the next server** | One more `state` request after a failure | None found |
+
+Every step is skipped once the stored state shows it done, so a restart after a kill and a failover are the same code. There is one loop, and one place that waits.
+
+## The deadline
+
+A socket's timeout covers neither name resolution, nor Java's writes, nor an answer that arrives a byte at a time. Each request therefore runs in a daemon thread, which the visit
+abandons. An asynchronous HTTP client would do without threads, but Android's API 26 has none, and `asyncio.run` fails inside an application's own event loop.
+
+## State
+
+One file, replaced atomically, and not a log or a database: it has two payloads of labels and one of a vote. Labels are stored compressed and without a base, so that the file
+is self-contained; raw int32 would be 1.2 MB at 100,000 probes, written up to four times in a visit. A damaged file is an error and is never reset silently, since it is the only record
+of which result the phone has confirmed.
+
+POSIX releases a process's `fcntl` lock when any descriptor of the file closes. So the Java library refuses a second thread before that opens the lock file.
+
+Each callback comes before the write that records it, so a kill repeats a call and never loses one. Labels are stored first and have a flag, so that a learner that crashes costs no second download.
+
+## Two implementations, one suite
+
+The visit exists in Java and in Python, with the same steps. `tests/clients/` runs every behavioral test on both, through two programs with the same output. The test of forged answers has a control
+case, and asserts that the phone used a second server; a phone that accepts the forgery uses one. A JVM for each visit would have cost about a second of CPU time, so tests share one.
+
+To see that the tests can fail, 15 checks and writes were removed, one at a time. A test failed for each.
+
+The test of killed phones once counted two wrong vectors, which looked like a lost write. It kills a phone after its next write, and then changes the vote file. A Java phone that had
+got 202 for its ticket first stores that it is registered, so it was killed before it had a vote. The sizes of the state files and a search for the counted vectors showed that; the test now makes one visit first.
+
+`learn visit` does not go through `TrainingLoop`, which waits on a peer's API and needs its status and records. An adapter that imitates a peer would have had to invent both. The visit
+archives each round's labels, and the learner distills all new rounds at once: before a vote, or after a confirmation, which therefore never waits for training.
+
+Maven Central was not reachable, and Surefire's dependencies were not all in the local repository. The Java tests are plain programs that pytest runs, so the library has no test dependency either.
+Android's API level was checked once, by name, against the API 26 declarations of npm's `@nativescript/types-android` 8.0.0. All 200 platform members of `org.tallynet.voter` were there but the lambda bootstrap,
+which Android's build tools rewrite. Parameter types and behavior were not checked, and CI does not repeat the check.
+
+## Not built: the peer's local API over HTTPS
+
+`peer run`, `Client` and `EmbeddedPeer` on an intermittent directory still use the peer path. That path can be deleted once these four exist:
+
+1. **A key for old directories.** A member of release 0.2.0 has no `signing_key`. It can derive one from `peer.key`, but servers cannot derive the public half. The phone sends it once, over Noise, which
+   authenticates the member. A decision must record it, as a list of (index, key) beside the joins, accepted only for an intermittent member without a key; otherwise servers would disagree on
+   who may sign. The acceptors cannot verify that message, since X25519 signs nothing, so they trust the server that relays it, as they do for admissions. The answer has the newest server list, and
+   the phone writes `ticket.bin` with an empty authorization, as a roster's phone has. Expiry needs more: a returning phone is registered again from its certificate, which lacks the key, so the key must outlive the expiry.
+2. **Its state.** The first visit must take the last final round, the decided result and a pending vote from `state/peer.sqlite`. Today the two paths keep separate state. A directory that uses both is like
+   a restored phone: its first vote stands, but after a fork it could confirm one result on each path.
+3. **Records, tallies and decisions.** They grow with the fleet, so the phone must pass them through and not store them: `GET /v1/decision`, which it checks against the certified `decision_hash`, and `GET /v1/tally`,
+   with the operator's permission and a signed request. Both need their own rate limit. `learn visit` also still reads the genesis, for its digest and for `minimum_label_votes`, which the voter protocol does not tell;
+   a Java keyboard cannot check that the network's minimum is at least its task's.
+4. **A driver.** `peer run` on such a directory serves the local API from `Phone`: it visits when a request waits, and maps the outcomes to today's codes. `VOTED_EARLIER` is `already_voted`, `CONFIRMED` is
+   `round_not_open`, and `TIMED_OUT` is 202 or `catching_up`. The compatibility programs and the simulator's sleeping fleet then need porting.
+
+A network without gateways has no other way for phones, so the deletion also needs `cluster init` to create gateways whenever the roster has an intermittent row.
+
+Smaller gaps: `learn visit` abstains on a bridge's probes and merges nothing; `labels/` ignores `retained_label_rounds`; `Retry-After` is forgotten when the process ends; and `cluster start` starts a roster's phones as peers.

@@ -1,0 +1,47 @@
+"""`tallynet learn visit`."""
+
+from pathlib import Path
+
+import click
+
+from tallynet.cli import learn_models
+from tallynet.cli.options import EXISTING_DIRECTORY, vote_on_every_probe_option
+from tallynet.cli.visit import backlog_option, deadline_option, print_report
+from tallynet.learning.checkpoint import lock_checkpoint
+from tallynet.learning.text_task import read_text_task
+from tallynet.learning.visiting_learner import VisitingLearner
+from tallynet.phone import Outcome, Phone
+
+
+@click.command("visit")
+@click.argument("peer_directory", type=EXISTING_DIRECTORY)
+@learn_models.task_option
+@learn_models.training_text_option
+@learn_models.training_checkpoint_option
+@learn_models.model_option
+@vote_on_every_probe_option
+@deadline_option
+@backlog_option
+def visit_and_learn(
+    peer_directory: Path,
+    task_path: Path,
+    text_path: Path,
+    checkpoint_path: Path,
+    model_name: str,
+    votes_on_every_probe: bool,
+    timeout: float,
+    backlog: int | None,
+) -> None:
+    """As the phone of PEER_DIRECTORY: confirm, learn, vote and exit. It needs no running peer."""
+    learn_models.check_training_text(text_path, checkpoint_path)
+    phone, task = Phone(peer_directory), read_text_task(task_path)
+    with lock_checkpoint(target_path := checkpoint_path.resolve()):
+        model, prepare_vote = learn_models.create_learner(
+            model_name, task, text_path, target_path.exists(), votes_on_every_probe
+        )
+        learner = VisitingLearner(model, task, peer_directory, target_path, prepare_vote)
+        report = phone.run_visit(learner, timeout, backlog)
+        if report.outcome not in (Outcome.TIMED_OUT, Outcome.FORKED):
+            learner.learn_new_rounds()  # a confirmation does not wait for the training
+    print_report(report)
+    click.echo(f"{checkpoint_path} holds the model after round {learner.completed_round}.")

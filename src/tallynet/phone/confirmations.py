@@ -1,0 +1,62 @@
+"""`PUT /v1/confirmation`: confirms stored results, checks receipts, and reports forks."""
+
+from tallynet.phone.interface import logger
+from tallynet.phone.session import SERVER_ERRORS, Session
+from tallynet.phone.state import decode_result
+from tallynet.phone.transport import ServerError
+from tallynet.voter_protocol.bodies import Body
+from tallynet.voter_protocol.certificates import Signed, VerificationError, is_receipt_violated
+from tallynet.voter_protocol.statements import Confirmation, Participation, Receipt, Result
+
+
+class Confirmer:
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._has_sent_evidence = False
+
+    def confirm_result(self, url: str, result_certificate: Signed) -> None:
+        """`result_certificate` must be fsynced."""
+        session, state = self._session, self._session.state
+        result = decode_result(result_certificate)
+        try:
+            request = Body(signed=self._sign_confirmation(result))
+            _, answer = session.send_request(url, "confirmation", request)
+        except ServerError as error:
+            if error.code == "other_result":
+                self.send_evidence(result_certificate)
+            raise
+        certificate, participation = session.verify_answer(answer, Participation)
+        actual = participation.round_number, participation.voter, participation.decision_hash
+        if actual != (result.round_number, state.voter, result.decision_hash):
+            raise VerificationError("the participation has another round, voter or decision_hash")
+        session.application.accept_participation(result.round_number, participation.is_counted)
+        if (unchecked := state.unchecked) and unchecked.result == result_certificate:
+            receipt = Receipt.decode_record(unchecked.receipt.statement)
+            if is_receipt_violated(receipt, result, participation):
+                state.violation = unchecked.receipt, unchecked.result, certificate
+                session.save_state()
+                session.application.report_violation(
+                    f"round {result.round_number} does not count the vote of its receipt",
+                    [item.encode_record() for item in state.violation],
+                )
+            state.unchecked = None
+        state.is_confirmed |= result.round_number > state.last_final_round
+        state.is_registered = True
+        session.save_state()
+
+    def send_evidence(self, result_certificate: Signed) -> None:
+        """Show every server the phone's own result, at most once in a visit."""
+        if self._has_sent_evidence:
+            return
+        self._has_sent_evidence = True
+        signed = self._sign_confirmation(decode_result(result_certificate))
+        request = Body(signed=signed, evidence=result_certificate)
+        for url in self._session.list_urls():
+            try:
+                self._session.send_request(url, "confirmation", request)
+            except SERVER_ERRORS as error:
+                logger.info("%s: %s", url, error)
+
+    def _sign_confirmation(self, result: Result) -> Signed:
+        fields = result.round_number, self._session.state.voter, result.decision_hash
+        return self._session.sign_statement(Confirmation(result.network_id, *fields))

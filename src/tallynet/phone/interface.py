@@ -1,0 +1,77 @@
+"""What an application gives to a phone, and gets from it."""
+
+import enum
+import logging
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from numpy.typing import ArrayLike
+
+from tallynet.errors import OperatorError
+from tallynet.tally.vector import CountExponents, Vector
+
+logger = logging.getLogger("tallynet.phone")
+
+
+class FinalLabels(NamedTuple):
+    round_number: int
+    labels: Vector
+    count_exponents: CountExponents | None  # None unless `minimum_label_votes` is above 1
+    decision_hash: str
+    participant_count: int
+    registered_count: int
+
+
+class Application:
+    """A visit calls these methods. If the process is killed during one, the next visit repeats it.
+
+    An exception ends the visit.
+    """
+
+    def accept_labels(self, labels: FinalLabels) -> None:
+        """Receive the labels of each final round, in the order of rounds."""
+
+    def compute_vote(self, round_number: int) -> ArrayLike | None:
+        """Return a class or -1 for each probe, or None to send no vote in this visit.
+
+        The phone stores the vote before it sends it, and asks for no second one in that round.
+        """
+        return None
+
+    def discard_rounds(self, first_round: int) -> None:
+        """The operator has recovered the network: the labels from `first_round` on are void."""
+
+    def accept_participation(self, round_number: int, is_counted: bool) -> None:
+        """The servers have certified whether the round's result counts a vote of this phone."""
+
+    def report_violation(self, description: str, certificates: Sequence[bytes]) -> None:
+        """`certificates`, each an encoded `Signed`, prove that the servers broke a promise."""
+        logger.error("%s: %s", description, " ".join(item.hex() for item in certificates))
+
+
+class Outcome(enum.Enum):
+    ENROLLING = "a gateway has the ticket, and will have the phone registered"
+    VOTED = "the vote is acknowledged"
+    VOTED_EARLIER = "the servers have an earlier vote of this phone, which stands"
+    NOT_VOTED = "it is open, and this phone has no vote for it"
+    CONFIRMED = "its result is confirmed, and waits for the confirmations of others"
+    FORKED = "the servers have certified contradicting results; their operator must resolve that"
+    TIMED_OUT = "no server has completed the visit before its deadline"
+
+
+class VisitReport(NamedTuple):
+    outcome: Outcome
+    round_number: int  # the one after the last final round that the phone holds
+    failures: dict[str, str]  # the last one of each URL
+
+
+class RefusedError(OperatorError):
+    """Two servers, or the only one, have refused a request that a retry will not change."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code  # of docs/voter-protocol.md
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code})"

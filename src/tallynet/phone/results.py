@@ -1,0 +1,104 @@
+"""`GET /v1/state`: verifies and stores the next result."""
+
+import hashlib
+
+from tallynet.phone.session import Session
+from tallynet.phone.state import Download, HeldResult, PhoneState
+from tallynet.phone.transport import ServerError
+from tallynet.tally.vector import Vector
+from tallynet.voter_protocol.bodies import Body, Status, require_section
+from tallynet.voter_protocol.certificates import VerificationError
+from tallynet.voter_protocol.codec import PayloadCodec, compute_max_payload_size
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.statements import DecidedResult, FinalResult, Result
+
+
+def fetch_state(session: Session, url: str, backlog: int | None) -> Status:
+    """Store the answer's result or contradiction, and return its unsigned status."""
+    state = session.state
+    _, answer = session.send_request(url, "state", None, **_build_query(state, backlog))
+    status = require_section(answer.status, "status")
+    if state.contradiction is not None:
+        return status
+    if answer.signed is not None:
+        _accept_result(session, answer, backlog)
+    elif state.decided_result or not (
+        status.last_final_round == status.last_decided_round == state.last_final_round
+    ):
+        raise ServerError(
+            "stale",
+            f"no result after round {state.last_final_round}, with last_decided_round "
+            f"{status.last_decided_round}",
+        )
+    return status
+
+
+def _build_query(state: PhoneState, backlog: int | None) -> dict[str, int | str]:
+    query: dict[str, int | str] = {"after": state.last_final_round}
+    if state.final_result:
+        query["base"] = 1
+    if state.decided_result:
+        query["decided"] = 1
+    if backlog:
+        query["backlog"] = backlog
+    if download := state.download:
+        query |= {"payload": download.payload_digest.hex(), "offset": len(download.prefix)}
+    return query
+
+
+def _accept_result(session: Session, answer: Body, backlog: int | None) -> None:
+    state, next_round = session.state, session.state.last_final_round + 1
+    certificate, result = session.verify_answer(answer, DecidedResult, FinalResult)
+    if state.find_contradicted(result):
+        state.contradiction = certificate
+        session.save_state()
+        return
+    is_final, is_next = isinstance(result, FinalResult), result.round_number == next_round
+    if not (is_next or (backlog and is_final and result.round_number > next_round)):
+        raise VerificationError(f"round_number is {result.round_number}; expected {next_round}")
+    if is_next and state.decided_result:
+        if not is_final:
+            return
+        held = HeldResult(certificate, state.decided_result.payload)
+        held.decode_labels()
+    else:
+        held = HeldResult(certificate, _assemble_labels(session, result, answer))
+    state.add_result(held)
+    session.save_state()
+
+
+def _assemble_labels(session: Session, result: Result, answer: Body) -> bytes:
+    """Return the verified labels as a payload without a base."""
+    state, transfer = session.state, require_section(answer.transfer, "transfer")
+    payload = require_section(answer.payload, "payload")
+    if transfer.size > (limit := compute_max_payload_size(result.task)):
+        raise FormatError(f"the transfer's size is {transfer.size}; the limit is {limit}")
+    base = _get_base(state, result, transfer.base_round)
+    if transfer.offset:
+        download, start = state.download, (transfer.payload_digest, transfer.offset)
+        if download is None or (download.payload_digest, len(download.prefix)) != start:
+            raise FormatError(f"the transfer's offset {transfer.offset} was not requested")
+        payload = download.prefix + payload
+    if len(payload) < transfer.size:
+        state.download = Download(transfer.payload_digest, payload)
+        session.save_state()
+        raise ServerError("interrupted", f"{len(payload)} of {transfer.size} bytes have arrived")
+    try:
+        if hashlib.sha256(payload).digest() != transfer.payload_digest:
+            raise VerificationError("the payload does not match payload_digest")
+        labels = PayloadCodec(result.task, base).decode_result(payload, result)
+    except (FormatError, VerificationError):
+        if state.download is not None:
+            state.download = None
+            session.save_state()
+        raise
+    return payload if base is None else PayloadCodec(result.task).encode_payload(labels)
+
+
+def _get_base(state: PhoneState, result: Result, base_round: int) -> Vector | None:
+    if base_round == 0:
+        return None
+    held = state.final_result
+    if held is None or (state.last_final_round, held.statement.task) != (base_round, result.task):
+        raise FormatError(f"the phone has no labels of base_round {base_round}")
+    return held.decode_labels().vector

@@ -1,0 +1,101 @@
+"""What the steps of one visit share: the state, the key, and requests to the gateways."""
+
+import urllib.parse
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+from tallynet.phone.failover import Failover
+from tallynet.phone.interface import Application
+from tallynet.phone.state import PhoneState, write_state
+from tallynet.phone.transport import HttpsTransport, ServerError
+from tallynet.voter_protocol.bodies import (
+    MAX_LIST_COUNT,
+    Body,
+    decode_body,
+    encode_body,
+    require_section,
+)
+from tallynet.voter_protocol.certificates import (
+    Signed,
+    VerificationError,
+    verify_certificate,
+    verify_next_list,
+)
+from tallynet.voter_protocol.fields import FormatError
+from tallynet.voter_protocol.keys import SigningKey
+from tallynet.voter_protocol.statements import ServerList, ServerStatement, Statement
+
+SERVER_ERRORS = (ServerError, FormatError, VerificationError)
+
+_ServerStatement = TypeVar("_ServerStatement", bound=ServerStatement)
+
+
+class RoundsReplacedError(Exception):
+    """A server list has replaced rounds, so the visit must begin again."""
+
+
+@dataclass(frozen=True)
+class Session:
+    state: PhoneState
+    state_path: Path
+    shipped_list: ServerList
+    key: SigningKey
+    application: Application
+    failover: Failover
+    transport: HttpsTransport
+
+    def save_state(self) -> None:
+        write_state(self.state_path, self.state)
+
+    def sign_statement(self, statement: Statement | bytes) -> Signed:
+        return Signed.sign_statement(statement, self.state.voter, self.key)
+
+    def list_urls(self) -> list[str]:
+        return [server.url for server in self._get_address_list().servers]
+
+    def send_request(
+        self, url: str, route: str, body: Body | None = None, **query: int | str
+    ) -> tuple[int, Body]:
+        """GET, or PUT `body`. Store the server lists of the answer, and return it."""
+        content = None if body is None else encode_body(body)
+        while True:
+            timeout_seconds = self.failover.remaining_seconds
+            if timeout_seconds <= 0 or self.failover.get_retry_delay(url):
+                raise ServerError("not_sent", "the deadline or Retry-After forbids a request")
+            sequence = self.state.server_list.sequence
+            target = f"{url}/v1/{route}?{urllib.parse.urlencode({'list': sequence, **query})}"
+            try:
+                status, data = self.transport.send_request(
+                    target, self._get_address_list().tls_root, content, timeout_seconds
+                )
+            except ServerError as error:
+                self.failover.record_retry_after(url, error)
+                raise
+            answer = decode_body(data, is_interrupted=body is None)
+            for signed in answer.server_lists:
+                self._apply_server_list(signed)
+            if self.state.server_list.sequence - sequence < MAX_LIST_COUNT:
+                return status, answer
+
+    def verify_answer(
+        self, answer: Body, *statement_types: type[_ServerStatement]
+    ) -> tuple[Signed, _ServerStatement]:
+        signed = require_section(answer.signed, "signed")
+        return signed, verify_certificate(signed, self.state.server_list, *statement_types)
+
+    def _get_address_list(self) -> ServerList:
+        """A later shipped list supplies only addresses: adopting it could skip a recovery."""
+        return max(self.state.server_list, self.shipped_list, key=lambda item: item.sequence)
+
+    def _apply_server_list(self, signed: Signed) -> None:
+        if ServerList.decode_record(signed.statement).sequence <= self.state.server_list.sequence:
+            return
+        server_list = verify_next_list(signed, self.state.server_list)
+        if first_round := server_list.first_replaced_round:
+            self.application.discard_rounds(first_round)  # first, so that a crash repeats it
+            self.state.discard_rounds(first_round)
+        self.state.server_list = server_list
+        self.save_state()
+        if first_round:
+            raise RoundsReplacedError

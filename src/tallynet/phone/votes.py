@@ -1,0 +1,80 @@
+"""`PUT /v1/vote`: sends the stored vote, and verifies and stores its receipt."""
+
+from http import HTTPStatus
+
+from msgspec.structs import replace
+
+from tallynet.phone.session import Session
+from tallynet.phone.state import StoredVote
+from tallynet.phone.transport import ServerError
+from tallynet.tally.vector import compute_vector_digest
+from tallynet.voter_protocol.bodies import Body, Transfer, require_section
+from tallynet.voter_protocol.certificates import Signed, VerificationError
+from tallynet.voter_protocol.codec import PayloadCodec
+from tallynet.voter_protocol.statements import Receipt, Vote
+
+FIRST_PART_BYTES = 256 * 1024
+RETRY_PART_BYTES = 16 * 1024
+MAX_PART_COUNT = 24  # a server allows a phone a burst of 32 signed requests
+
+
+class VoteUploader:
+    def __init__(self, session: Session, vote: StoredVote, is_retry: bool) -> None:
+        """With `is_retry`, it asks for the server's offset, and sends smaller parts."""
+        self._session, self._vote, self._is_retry = session, vote, is_retry
+        self._content = PayloadCodec(vote.task).decode_payload(vote.payload)
+        state, digest = session.state, compute_vector_digest(self._content.vector)
+        self._statement = Vote(
+            state.server_list.network_id, state.last_final_round + 1, state.voter, digest, vote.task
+        )
+
+    def obtain_receipt(self, url: str, attempt: int) -> bool:
+        """Send the vote unless it has a receipt of `attempt`. Return whether that has its id."""
+        stored = self._vote.receipt
+        receipt = Receipt.decode_record(stored.statement) if stored else None
+        if receipt is None or receipt.attempt < attempt:
+            receipt = self._accept_receipt(self._send_vote(url), receipt.attempt if receipt else 0)
+        return receipt.vote_id == self._statement.vote_id
+
+    def _send_vote(self, url: str) -> Body:
+        signed, state = self._session.sign_statement(self._statement), self._session.state
+        if (base := state.final_result) and base.statement.task == self._vote.task:
+            codec = PayloadCodec(self._vote.task, base.decode_labels().vector)
+            if len(difference := codec.encode_payload(self._content)) < len(self._vote.payload):
+                try:
+                    return self._send_payload(url, signed, state.last_final_round, difference)
+                except ServerError as error:
+                    if error.code != "unknown_base":
+                        raise
+        return self._send_payload(url, signed, 0, self._vote.payload)
+
+    def _send_payload(self, url: str, signed: Signed, base_round: int, payload: bytes) -> Body:
+        transfer = Transfer.describe_payload(payload, base_round)
+        part_size = RETRY_PART_BYTES if self._is_retry else FIRST_PART_BYTES
+        part_size = max(part_size, len(payload) // MAX_PART_COUNT + 1)
+        start, stop = 0, 0 if self._is_retry and len(payload) > part_size else part_size
+        while True:
+            part = Body(
+                signed=signed, transfer=replace(transfer, offset=start), payload=payload[start:stop]
+            )
+            status, answer = self._session.send_request(url, "vote", part)
+            if status == HTTPStatus.OK:
+                return answer
+            # Each part must advance the offset, or one server could keep the phone uploading.
+            minimum = stop if start else min(stop, 1)
+            start = require_section(answer.transfer, "transfer").offset
+            if not minimum <= start < len(payload):
+                raise VerificationError(f"offset is {start} after a part that ends at {stop}")
+            stop = start + part_size
+
+    def _accept_receipt(self, answer: Body, stored_attempt: int) -> Receipt:
+        certificate, receipt = self._session.verify_answer(answer, Receipt)
+        expected = self._statement.round_number, self._statement.voter
+        if (receipt.round_number, receipt.voter) != expected or receipt.attempt < stored_attempt:
+            raise VerificationError(
+                f"the receipt is for voter {receipt.voter} in attempt {receipt.attempt} of round "
+                f"{receipt.round_number}"
+            )
+        self._vote.receipt, self._session.state.is_registered = certificate, True
+        self._session.save_state()
+        return receipt

@@ -1,0 +1,109 @@
+"""`tallynet visit` and `tallynet learn visit`."""
+
+import shlex
+
+import numpy as np
+import pytest
+
+from tallynet.learning.text_task import read_text_task
+from tallynet.phone import Application, FinalLabels, Outcome, Phone
+from tallynet.phone.label_archive import LabelArchive
+from tests.cluster.support import HANG_TIMEOUT_SECONDS, generate_vote, run_command, wait_until
+from tests.gateway.processes import create_network
+
+
+@pytest.fixture
+def text_network(tmp_path, monkeypatch):
+    """Three servers that do not vote and five phones, so that a round needs every phone."""
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "public.txt").write_text("buenos aires\nmis días\ngood morning\n")
+    run_command("learn", "build", "public.txt", "--output", "shared.task")
+    settings = read_text_task(tmp_path / "shared.task").create_settings()
+    names = [name for name in settings.__struct_fields__ if name != "straggler_timeout_seconds"]
+    fields = {name: getattr(settings, name) for name in names} | {"straggler_timeout_seconds": 0.1}
+    with create_network(tmp_path / "network", 3, 5, **fields) as network:
+        for index in range(3, 8):
+            text = "good morning to all my friends" if index == 3 else "buenos días a todos"
+            (tmp_path / f"{index}.txt").write_text(text)
+        yield network
+
+
+def list_model_options(index):
+    return shlex.split(f"--task shared.task --text {index}.txt --checkpoint {index}.npz")
+
+
+def run_learning_visit(network, index, *options, exit_code=0):
+    arguments = [network.get_path(index), *list_model_options(index), *options]
+    return run_command("learn", "visit", *arguments, exit_code=exit_code)
+
+
+def test_phones_learn_from_each_other_in_visits(text_network):
+    text_network.start_servers(text_network.servers)
+    client = text_network.clients[0]
+
+    def visit_with_all_phones():
+        for index in range(3, 8):
+            run_learning_visit(text_network, index)
+        return client.get_status().last_final_round >= 2
+
+    wait_until(visit_with_all_phones)
+    wait_until(lambda: "after round 0" not in run_learning_visit(text_network, 3))
+    assert client.get_record(2, HANG_TIMEOUT_SECONDS).participants == [3, 4, 5, 6, 7]
+    assert run_command("learn", "predict", *list_model_options(3), "--top", 1, "buenos") == "días\n"
+    archive = LabelArchive(text_network.get_path(3))
+    labels = archive.read_labels(1)
+    assert labels.decision_hash == client.get_record(1).decision_hash
+    assert np.array_equal(labels.count_exponents, client.get_count_exponents(1))
+
+    for number in range(1, archive.find_last_round() + 1):
+        archive.accept_labels(archive.read_labels(number)._replace(decision_hash="other"))
+    output = run_learning_visit(text_network, 3, exit_code=1)
+    assert "has another decision on this phone" in output
+
+
+def test_learning_visit_refuses_another_task_before_it_writes_or_sends(text_network, tmp_path):
+    (tmp_path / "public.txt").write_text("other words\n")
+    run_command("learn", "build", "public.txt", "--output", "other.task")
+    output = run_learning_visit(text_network, 3, "--task", "other.task", exit_code=1)
+    assert "has another task" in output
+    assert not (tmp_path / "3.npz").exists()
+
+
+def test_visit_names_the_failure_of_each_server(tmp_path):
+    with create_network(tmp_path, 3, 1) as network:
+        output = run_command("visit", network.get_path(3), "--deadline", 5, exit_code=1)
+        assert "round 1: no server has completed the visit" in output
+        assert output.count("Connection refused") == 3
+        assert "has no ticket.bin" in run_command("visit", network.get_path(0), exit_code=1)
+
+
+def test_joined_phone_visits_and_its_directory_still_runs_as_a_peer(tmp_path, run_script):
+    with create_network(tmp_path / "network", 3, 0) as network:
+        network.start_servers(network.servers)
+        path, certificates = tmp_path / "phone", tmp_path / "certificates.json"
+        api_port = network.spare_ports[0]
+        run_command("membership", "request", path, "--intermittent", "--api-port", api_port)
+        request = path / "request.json"
+        run_command("membership", "sign", network.directory, request, "--output", certificates)
+        assert "tallynet visit" in run_command("membership", "install", path, certificates)
+        assert Phone(path).run_visit(Application()).outcome == Outcome.NOT_VOTED
+        wait_until(lambda: network.clients[0].get_status().registered_count == 4)
+        np.save(vote_path := tmp_path / "vote.npy", generate_vote(1, 3))
+        assert "was not used" in run_command("visit", path, "--vote", 2, vote_path)
+        wait_until(lambda: "acknowledged" in run_command("visit", path, "--vote", 1, vote_path))
+        run_command("peer", "backup", path, tmp_path / "backup")
+        assert "acknowledged" in run_command("visit", tmp_path / "backup", "--vote", 1, vote_path)
+
+        run_script("tallynet cluster start phone")
+        assert "is in use" in run_command("visit", path, exit_code=1)
+        np.save(vote_path, generate_vote(2, 3))
+        assert "already_voted" in run_command("round", "vote", path, 1, vote_path, exit_code=1)
+
+
+def test_archive_discards_the_replaced_rounds(tmp_path):
+    archive = LabelArchive(tmp_path)
+    for round_number in (1, 2, 4):
+        archive.accept_labels(FinalLabels(round_number, np.arange(3), None, "hash", 3, 5))
+    archive.discard_rounds(2)
+    assert (archive.find_last_round(), archive.read_labels(2)) == (1, None)
+    assert archive.read_labels(1)[2:] == (None, "hash", 3, 5)
