@@ -7,6 +7,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 ## Decisions
 
 - [A phone whose address changes](decisions/address-changes.md)
+- [Where a round's time goes after the stalls](decisions/after-the-stalls.md)
 - [Who may send what, and what a read may return](decisions/authorization.md)
 - [The baseline](decisions/baseline.md)
 - [Blobs, their keepers, and the erasure of votes](decisions/blobs.md)
@@ -70,6 +71,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Operations: the live page, NAT and sleeping phones](decisions/operations.md)
 - [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
 - [Partial links at a cell's leader](decisions/partial-links.md)
+- [The Java and the Python phone](decisions/phone-clients.md)
 - [Prior work](decisions/prior-work.md)
 - [The size of a quorum](decisions/quorum-size.md)
 - [A correction of the quorum's time caused a message loop](decisions/quorum-time-message-loop.md)
@@ -94,6 +96,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A status that is true in an idle network](decisions/status.md)
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
 - [Storage](decisions/storage.md)
+- [Streaming the counts during the voting](decisions/streamed-counts.md)
 - [Encoding of partial tallies](decisions/tally-encoding.md)
 - [A participation target above the quorum, and the estimated quorum time](decisions/target-participation.md)
 - [Transport and process](decisions/transport.md)

@@ -46,3 +46,15 @@ candidate checks on the fold 60 s after the one before it.
   cancels. Their counts are kept for the batch; the merges and labels are wasted.
 - A fold's result holds for one height, since a decision can change the keepers. Its STORE tasks keep
   their blobs, and confirm them again.
+
+## Open problems
+
+- With 1,000 peers of which 60% are behind NAT, a round has only 24 parts. In the simulator the mean
+  peer then sent 35 to 40 KB of blobs a round, about twice the coded tally, and the worst STORE
+  executor up to 35 V. The cause of the factor of two is not traced. More STORE tasks than digest
+  parts would spread the load.
+- A tally stays in memory for 80 s after its `Final`, and for at most three heights. A fold that is
+  delayed for longer, or whose executor is lost, counts again. With holders absent, that rebuilds
+  votes: an earlier build sent 160 KB a peer in one such simulated round.
+- A substitute SUM executor needs every batch that is not in the stored sum. With one slice, their
+  holder counts each again, so only folds of the open round bound the delay that a lost server causes.

@@ -38,6 +38,8 @@ class Mark(enum.Enum):
     RELAY_BYPASSED = enum.auto()
     STRAGGLER_TIMEOUT_EXPIRED = enum.auto()
     STANDBY_COUNTED = enum.auto()
+    COUNT_STREAMED = enum.auto()
+    INCREMENT_MISSED = enum.auto()
     SLICE_PULLED = enum.auto()
     RECEIPTS_MISMATCHED = enum.auto()
     TASK_SUBSTITUTED = enum.auto()

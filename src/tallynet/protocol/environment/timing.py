@@ -182,6 +182,11 @@ class Timing:
         return 2 * self.retry_delay_seconds
 
     @property
+    def streaming_delay_seconds(self) -> float:
+        """A cell streams its counts after admitting votes for this long. A burst is too short."""
+        return 2 * self.pull_delay_seconds
+
+    @property
     def progress_interval_seconds(self) -> float:
         """The minimum time between two such explanations."""
         return self.retry_delay_seconds

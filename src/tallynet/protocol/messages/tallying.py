@@ -40,6 +40,7 @@ class TaskRequest(TallyMessage, tag=42):
     permission: TallyPermission | None = None  # of the read that causes the request
     row_offset: Natural = 0  # the number of rows of `edge` that the sender has received
     batch_checksum: BatchChecksum = None
+    lacks_base: bool = False  # the sender has got the last increment, but not an earlier one
 
 
 class TaskResult(TallyMessage, tag=43):
@@ -51,6 +52,9 @@ class TaskResult(TallyMessage, tag=43):
     # The start and stop probe of `payload`, if it is one page of a tally; see tally_pages.py.
     page: tuple[Natural, Natural] | None = None
     batch_checksum: BatchChecksum = None
+    # With either field, `payload` and `voter_count` are of one increment; see count_stream.py.
+    base_checksum: Natural | None = None  # of the votes of the earlier increments
+    is_provisional: bool = False  # `closed_set_checksum` names only the votes so far
 
 
 class TaskRefusal(TallyMessage, tag=61):

@@ -3,7 +3,8 @@
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
 other one, and counts the slice too if that one is overdue or much slower. For large votes the links
-have no spare capacity, so the standby does nothing. See journal/decisions/hedges.md.
+have no spare capacity, so the standby does nothing. In a long voting, both stream their counts.
+See journal/decisions/hedges.md.
 """
 
 import math
@@ -52,7 +53,7 @@ class SliceStandby:
         self._admissions: Admissions = {}
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
-        self._activity_time = self._closed_time = math.inf
+        self._activity_time = self._closed_time = self._streaming_time = math.inf
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         previous, self._absent = self._absent, absent
@@ -61,6 +62,9 @@ class SliceStandby:
 
     def set_admissions(self, admissions: Admissions) -> None:
         self._admissions, self._activity_time = admissions, self._clock.now
+        if admissions:
+            time = self._clock.now + self._timing.streaming_delay_seconds
+            self._streaming_time = min(self._streaming_time, time)
         if self._assignments is None:
             self._assign_slices()
         self._find_gaps()
@@ -81,6 +85,9 @@ class SliceStandby:
                 is_ending and self._should_replace_executor(assignment)
             ):
                 self._runner.start_counting(self._cell.index, slice_index)
+            is_active = self._clock.now < self._activity_time + self._timing.demand_lease_seconds
+            if is_ending and is_active and self._clock.now >= self._streaming_time:
+                self._runner.stream_count(self._cell.index, slice_index, self._admissions)
 
     def _assign_slices(self) -> None:
         cell, previous = self._cell, self._assignments or {}

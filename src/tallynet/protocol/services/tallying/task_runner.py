@@ -35,6 +35,7 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.tallying.count_stream import CountStream, Increment, StreamBuffer
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSource
 from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
@@ -65,6 +66,7 @@ MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
 class _Subscription(NamedTuple):
     job_id: int = 0
     row_offset: int = 0
+    lacks_base: bool = False
 
 
 @dataclass(eq=False)
@@ -131,6 +133,8 @@ class TaskRunner:
         self._counters: dict[_Job, SliceCounter] = {}  # of the unfinished COUNT tasks
         self._waiting_jobs: dict[Edge, list[_Job]] = {}
         self._buffers: dict[Edge, PageBuffer] = {}  # of the inputs that have begun to arrive
+        self._streams: dict[Task, CountStream] = {}
+        self._stream_buffers: dict[Edge, StreamBuffer] = {}
         self._retries = detector.create_retries()
         self._queued_pages: set[tuple[int, Edge, _Subscription]] = set()  # with their receivers
         self._closing_time = -math.inf
@@ -180,6 +184,30 @@ class TaskRunner:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
         for counter in list(self._counters.values()):
             counter.count_backlog()
+
+    def stream_count(self, cell_index: int, slice_index: int, admissions: Admissions) -> None:
+        """Send the count of most of `admissions`, which are in the order of the cell's log.
+
+        Repeat the call on every tick, so that a consumer's substitute gets it too. The last
+        increment is small, so a standby that has streamed sends it without waiting for a failure.
+        """
+        task, graph = Task(0, cell_index, slice_index), self._graph
+        consumers = graph.list_consumers(task)
+        is_merged = graph.get_kind(consumers[0][0]) is TaskKind.MERGE
+        is_cheap = self._store.allows_hedges and len(consumers) <= MAX_PROBED_CONSUMER_COUNT
+        if not (is_merged and is_cheap) or self._store.get_closed_set(cell_index) is not None:
+            return
+        if (stream := self._streams.get(task)) is None:
+            stream = self._streams[task] = CountStream(
+                self._store.fragment_store, self._codec, slice_index, *graph.get_range(task)
+            )
+        if stream.add_admissions(admissions):
+            self._counters[self._get_job(task)].count_backlog()
+        for consumer, edge in consumers if stream.is_started else ():
+            if (peer := self._list_recipients(consumer)[0]) != self._index and (
+                increment := stream.take_increment(peer, edge, self._detector.get_session(peer))
+            ):
+                self._send_increment(peer, edge, increment, is_provisional=True)
 
     def handle_closed_set(self) -> None:
         for job in list(self._counters):
@@ -239,7 +267,7 @@ class TaskRunner:
         if edge.start + row_offset >= edge.stop:
             raise RemoteProtocolError(f"row_offset is {row_offset}; {edge} has no such row")
         job, job_id = self._get_job(edge.task), 0 if self._is_current else request.job_id
-        job.subscribers[sender, edge] = _Subscription(job_id, row_offset)
+        job.subscribers[sender, edge] = _Subscription(job_id, row_offset, request.lacks_base)
         job.is_substitute_allowed = request.is_substitute_allowed
         job.permission = request.permission
         self._demand_job(job, request.unreachable)
@@ -252,6 +280,9 @@ class TaskRunner:
             return
         is_stale = result.height < self._store.current_height
         if is_stale and self._graph.get_kind(edge.task) in FOLD_KINDS:
+            return
+        if result.is_provisional or result.base_checksum is not None:
+            self._add_increment(jobs[0], sender, result)
             return
         # A whole output replaces any pages.
         buffer = (result.page and self._buffers.get(edge)) or PageBuffer(edge)
@@ -431,13 +462,13 @@ class TaskRunner:
         if self._detector.watch_peer(executor):
             self._send_request(job, edge, executor)
 
-    def _send_request(self, job: _Job, edge: Edge, executor: int) -> None:
+    def _send_request(self, job: _Job, edge: Edge, executor: int, lacks_base: bool = False) -> None:
         height, unreachable = self._epoch.height, job.unreachable
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:
             unreachable &= self._epoch.layout.cells[edge.task.group].voters
         row_offset = self._buffers[edge].row_count if edge in self._buffers else 0
         # A changed request is sent at once.
-        key = (edge, unreachable, job.is_substitute_allowed, row_offset)
+        key = (edge, unreachable, job.is_substitute_allowed, row_offset, lacks_base)
         if job.retries.should_transmit(key, executor):
             request = TaskRequest(
                 self._store.current_height,
@@ -449,6 +480,7 @@ class TaskRunner:
                 job.permission,
                 row_offset,
                 self._plan.batch_checksum,
+                lacks_base,
             )
             self._outbox.send_message(executor, request)
 
@@ -491,7 +523,23 @@ class TaskRunner:
                     self._get_job(consumer)
         return self._waiting_jobs.get(edge, [])
 
+    def _add_increment(self, job: _Job, sender: int, result: TaskResult) -> None:
+        edge = result.edge
+        if self._graph.get_kind(edge.task) is not TaskKind.COUNT or result.page is not None:
+            raise RemoteProtocolError(f"an increment of {edge} is not one page of a count")
+        output = decode_output(result, TaskKind.COUNT, self._codec, self._settings)
+        buffer = self._stream_buffers.setdefault(edge, StreamBuffer(edge))
+        total = buffer.add_increment(sender, Increment(result.base_checksum, output))
+        if result.is_provisional:
+            return
+        if total is None:
+            self._outbox.count_mark(Mark.INCREMENT_MISSED)
+            self._send_request(job, edge, sender, lacks_base=True)
+        else:
+            self._add_input(edge, total)
+
     def _add_input(self, edge: Edge, output: Output) -> None:
+        self._stream_buffers.pop(edge, None)
         self._buffers.pop(edge, None)
         for job in self._waiting_jobs.pop(edge, []):
             job.inputs[edge] = output
@@ -596,6 +644,13 @@ class TaskRunner:
         self._queued_pages.remove((peer, edge, subscription))
         if job.output is None:  # a new height has voided it
             return
+        if (stream := self._streams.get(edge.task)) and subscription == _Subscription():
+            closed_set = self._get_closed_set(edge.task.group) or {}
+            session = self._detector.get_session(peer)
+            if increment := stream.take_last_increment(peer, edge, session, closed_set):
+                job.transfers.discard((peer, edge))
+                self._send_increment(peer, edge, increment, is_provisional=False)
+                return
         page = select_page(job.output, edge, subscription.row_offset)
         if page.tally is None or page.tally.stop == edge.stop:
             job.transfers.discard((peer, edge))
@@ -603,3 +658,14 @@ class TaskRunner:
         result = encode_output(page, edge, heights, self._codec)
         self._outbox.send_message(peer, replace(result, batch_checksum=self._plan.batch_checksum))
         yield 0 if page.tally is None else CODEC_NANOSECONDS * page.tally.entry_count
+
+    def _send_increment(
+        self, peer: int, edge: Edge, increment: Increment, is_provisional: bool
+    ) -> None:
+        heights = (self._store.current_height, self._epoch.height)
+        result = encode_output(increment.output, edge, heights, self._codec)
+        self._outbox.count_mark(Mark.COUNT_STREAMED)
+        self._outbox.send_message(
+            peer,
+            replace(result, base_checksum=increment.base_checksum, is_provisional=is_provisional),
+        )
