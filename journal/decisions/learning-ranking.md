@@ -62,3 +62,21 @@ Weight 30 suggested a frequent word before one that had followed the context, in
 
 The larger reranker would add another 0.35 points with and without labels, and is the best remaining step for users. It was left out because it would extrapolate from 553 phones to
 the counts of 40,000, with nothing to test that on.
+
+## A second step, after the reported seeds
+
+With that alone, seeds 11 to 13 gave 1.20, 1.02 and 1.09: a mean of 1.106, against 1.111 before, although the accuracy with labels had risen from 18.51 to 18.67. The control had gained as much.
+The offsets are fitted by likelihood, so they undo a part of the ranking term. These rows are again from seed 1, on 277 phones, with standard errors of 0.01 to 0.02:
+
+| change | top-1 | perplexity |
+| --- | --- | --- |
+| without labels | 17.33 | 210.5 |
+| the same, with 0.25 less for the private tables; for the public ones | 17.33; 17.28 | |
+| with labels | 18.54 | 194.5 |
+| no offsets for the label tables | 18.55 | 195.3 |
+| 0.25 more for the label tables, after the fit | 18.59 | 195.5 |
+| votes to the power 1.25 | 18.57 | 195.6 |
+| **both** | 18.61 | 196.7 |
+| both, with 0.5 | 18.63 | 199.0 |
+
+Both are adopted, for 1% of perplexity; the coefficients were not fitted again. So the reported seeds have been evaluated twice. No value was chosen on them, but their first result prompted this step.

@@ -45,6 +45,12 @@ BATCH_SIZE = 64
 # Shared counts are multiplied by this power of how much more often the phone types their word than
 # the public text does. That favors the labels of its own language and topics.
 PREFERENCE_EXPONENT = 0.5
+# A phone votes once for a word however often it types it, so votes are flatter than frequencies.
+LABEL_EXPONENT = 1.25
+# It is added after the offsets are fitted, whose likelihood punishes labels for the rare words that
+# they lack. journal/decisions/learning-ranking.md has what each of these two gains.
+LABEL_BIAS = 0.25
+_BIASES = np.array([LABEL_BIAS * (source == "fleet") for source, _ in TABLE_KEYS])
 
 
 class LanguageModel(Protocol):
@@ -139,7 +145,8 @@ class Predictor:
         ratios = (class_counts + 0.5) / (task.word_frequencies * len(text.tokens) + 0.5)
         preferences = (ratios**PREFERENCE_EXPONENT).astype(np.float32)
         self._shares = {
-            key: table.compute_shares(preferences) for key, table in self.tables.items()
+            key: table.compute_shares(preferences, LABEL_EXPONENT if key[0] == "fleet" else 1)
+            for key, table in self.tables.items()
         }
         for order in range(PRIVATE_ORDER + 1):
             table = NgramTable.from_tokens(order, text.tokens, COUNT_DISCOUNT)
@@ -168,7 +175,7 @@ class Predictor:
             columns = mask_private_words(targets[batch], len(self.words))
             ranks[batch] = _rank_targets(probabilities, columns)
         evidence = self.collect_evidence(tokens)
-        weights = compute_weights(evidence, self.coefficients, self.offsets)
+        weights = compute_weights(evidence, self.coefficients, self.offsets + _BIASES)
         base_probabilities *= self._get_unknown_factors(targets)
         losses = -np.log(interpolate_shares(base_probabilities, evidence, weights)[-1])
         if omits_new_words:
@@ -242,7 +249,7 @@ class Predictor:
         """Yield the probabilities of the base, of the mixture, and of its `UNKNOWN_CLASS`."""
         rows, features, has_context = self._look_up_contexts(tokens, positions)
         evidence = Evidence(features, has_context, np.empty(0))
-        weights = compute_weights(evidence, self.coefficients, self.offsets)
+        weights = compute_weights(evidence, self.coefficients, self.offsets + _BIASES)
         remainders = compute_remainders(weights)
         masses = (weights * remainders[1:]).astype(np.float32)
         classes, width = mask_private_words(tokens, self._class_count), len(self.words)

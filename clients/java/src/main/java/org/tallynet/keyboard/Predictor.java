@@ -14,7 +14,10 @@ import java.util.Map;
 final class Predictor {
     static final float COUNT_DISCOUNT = 0.6f;
     static final int PRIVATE_ORDER = 4;
+    private static final int LABEL_SOURCE = 1;
     private static final int PRIVATE_SOURCE = 2;
+    private static final double LABEL_EXPONENT = 1.25;
+    private static final double LABEL_BIAS = 0.25;
     private static final double ELECTED_WORD_SHARE = 0.3;
 
     final List<String> words; // the key of each token: the text's, then the other elected ones
@@ -35,7 +38,7 @@ final class Predictor {
                     NgramTable.countTokens(order, text.tokens, COUNT_DISCOUNT);
             if (order == 0 || order > Schedule.MAXIMUM_ORDER) continue;
             tables[order][0] = task.publicTables[order];
-            tables[order][1] = labels.tables[order];
+            tables[order][LABEL_SOURCE] = labels.tables[order];
         }
 
         words = new ArrayList<>(text.words);
@@ -93,19 +96,19 @@ final class Predictor {
                 starts[source] = table.findStart(hash);
                 stops[source] = table.findStop(hash);
                 features[1 + 2 * source] =
-                        Math.log1p(sumCounts(table, starts[source], stops[source], false));
+                        Math.log1p(sumCounts(table, starts[source], stops[source]));
                 features[2 + 2 * source] = Math.log1p(stops[source] - starts[source]);
             }
             for (int source = PRIVATE_SOURCE; source >= 0; source--) {
                 NgramTable table = tables[order][source];
                 if (table == null) continue;
-                double weight = computeWeight(coefficients[--row], features);
+                double bias = source == LABEL_SOURCE ? LABEL_BIAS : 0;
+                double weight = computeWeight(coefficients[--row], features, bias);
                 if (starts[source] == stops[source]) continue;
-                boolean isShared = source != PRIVATE_SOURCE;
-                double scale = remainder * weight
-                        / sumCounts(table, starts[source], stops[source], isShared);
-                for (int entry = starts[source]; entry < stops[source]; entry++) {
-                    probabilities[table.getWord(entry)] += scale * getCount(table, entry, isShared);
+                double[] shares = computeShares(table, starts[source], stops[source], source);
+                for (int index = 0; index < shares.length; index++) {
+                    int word = table.getWord(starts[source] + index);
+                    probabilities[word] += remainder * weight * shares[index];
                 }
                 remainder *= 1 - weight;
             }
@@ -137,19 +140,28 @@ final class Predictor {
         return new double[] {hitCounts[0] / wordCount, hitCounts[1] / wordCount};
     }
 
-    private static double computeWeight(double[] row, double[] features) {
-        double logit = 0;
+    private static double computeWeight(double[] row, double[] features, double bias) {
+        double logit = bias;
         for (int index = 0; index < row.length; index++) logit += row[index] * features[index];
         return 1 / (1 + Math.exp(-Math.max(-12, Math.min(logit, 12))));
     }
 
-    private double sumCounts(NgramTable table, int start, int stop, boolean isWeighted) {
+    private static double sumCounts(NgramTable table, int start, int stop) {
         double total = 0;
-        for (int entry = start; entry < stop; entry++) total += getCount(table, entry, isWeighted);
+        for (int entry = start; entry < stop; entry++) total += table.counts[entry];
         return total;
     }
 
-    private double getCount(NgramTable table, int entry, boolean isWeighted) {
-        return table.counts[entry] * (isWeighted ? preferences[table.getWord(entry)] : 1);
+    private double[] computeShares(NgramTable table, int start, int stop, int source) {
+        double[] shares = new double[stop - start];
+        double total = 0;
+        for (int entry = start; entry < stop; entry++) {
+            double count = table.counts[entry];
+            if (source == LABEL_SOURCE) count = Math.pow(count, LABEL_EXPONENT);
+            if (source != PRIVATE_SOURCE) count *= preferences[table.getWord(entry)];
+            total += shares[entry - start] = count;
+        }
+        for (int index = 0; index < shares.length; index++) shares[index] /= total;
+        return shares;
     }
 }
