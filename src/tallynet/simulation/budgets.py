@@ -7,7 +7,7 @@ journal/decisions/one-simulator.md.
 import contextlib
 from collections.abc import Iterator
 
-from tallynet.protocol.records.decision import Abort, Checkpoint
+from tallynet.protocol.records.decision import Abort, Checkpoint, Decision
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.violation import ViolationError
 
@@ -23,7 +23,21 @@ _EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
 
 
 def _count_aborts(simulation: Simulation) -> int:
-    return sum(isinstance(item.outcome, Abort | Checkpoint) for item in simulation.chain.decisions)
+    return sum(
+        isinstance(item.outcome, Abort | Checkpoint) and not _only_records_final_sums(item)
+        for item in simulation.chain.decisions
+    )
+
+
+def _only_records_final_sums(decision: Decision) -> bool:
+    """Each final round may take one such checkpoint, also without a fault."""
+    return (
+        isinstance(outcome := decision.outcome, Checkpoint)
+        and any(stored.round_number < decision.round_number for stored in decision.stored)
+        and not (
+            outcome.returned_servers or outcome.recovered or decision.joins or decision.removals
+        )
+    )
 
 
 @contextlib.contextmanager
