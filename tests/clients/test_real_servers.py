@@ -3,11 +3,8 @@
 import contextlib
 import io
 import shutil
-import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -25,7 +22,6 @@ from tests.cluster.support import (
     compute_expected_counts,
     compute_expected_labels,
     generate_vote,
-    read_state,
     run_command,
     submit_votes,
     wait_until,
@@ -33,6 +29,7 @@ from tests.cluster.support import (
 from tests.gateway.processes import TASK, create_network
 
 SERVER_COUNT, PYTHON_PHONE_COUNT, JAVA_PHONE_COUNT = 7, 6, 4
+CUT_OFF_SERVER = 6
 
 
 class Fleet:
@@ -117,20 +114,9 @@ class Fleet:
         self.network.start_servers([index])
         self.clients[index] = self.network.clients[index]
 
-    def cut_off_server(self, index):
-        """Restart it so that it reaches no peer and no peer reaches it, but phones do."""
-        self.kill_server(index)
-        program = [sys.executable, Path(__file__).with_name("cut_off_peer.py")]
-        address = f"127.0.0.1:{self.network.spare_ports[-1]}"
-        arguments = ["peer", "run", self.network.get_path(index), "--listen", address]
-        process = self.stack.enter_context(subprocess.Popen([*program, *arguments]))
-        self.stack.callback(process.kill)
-        wait_until(lambda: read_state(self.network.clients[index]))
-        return process
-
     def replace_server(self, lost_index):
         root, path = self.network.directory, self.network.directory / "replacement"
-        port, api_port, gateway_port = self.network.spare_ports[:3]
+        port, api_port, gateway_port = self.network.spare_ports[-3:]
         certificates, removals = root / "certificates.json", root / "removals.json"
         request, peer = path / "gateway-request.json", self.network.get_path(min(self.clients))
         address = ["--host", "127.0.0.1", "--port", port, "--api-port", api_port]
@@ -150,7 +136,9 @@ class Fleet:
 @pytest.fixture
 def fleet(tmp_path, java_command):
     with (
-        create_network(tmp_path, SERVER_COUNT, PYTHON_PHONE_COUNT) as network,
+        create_network(
+            tmp_path, SERVER_COUNT, PYTHON_PHONE_COUNT, minority=[CUT_OFF_SERVER]
+        ) as network,
         contextlib.ExitStack() as stack,
     ):
         yield Fleet(network, java_command, stack)
@@ -158,21 +146,21 @@ def fleet(tmp_path, java_command):
 
 def test_rounds_are_exact_while_servers_are_killed_cut_off_wiped_and_replaced(fleet):
     leader = fleet.clients[0].get_status().cell_leader
-    cut_off, lost, paused = [index for index in fleet.clients if index != leader][:3]
-    processes = []
+    wiped = 0 if leader == CUT_OFF_SERVER else leader
+    lost, paused = [index for index in fleet.clients if index != wiped][:2]
 
     def kill_and_cut_off():
-        fleet.kill_server(leader)
-        processes.append(fleet.cut_off_server(cut_off))
+        fleet.kill_server(wiped)
+        fleet.network.proxies.cut_network()  # phones still reach that server
+        del fleet.clients[CUT_OFF_SERVER]
 
     fleet.run_round(1, kill_and_cut_off)
-    assert fleet.network.clients[cut_off].get_status().last_final_round == 0
-    processes[0].kill()
-    processes[0].wait()
-    fleet.restart_server(cut_off)
+    client = fleet.clients[CUT_OFF_SERVER] = fleet.network.clients[CUT_OFF_SERVER]
+    assert client.get_status().last_final_round == 0
+    fleet.network.proxies.heal_network()
 
-    shutil.rmtree(fleet.network.get_path(leader) / "state")
-    fleet.run_round(2, lambda: fleet.restart_server(leader))
+    shutil.rmtree(fleet.network.get_path(wiped) / "state")
+    fleet.run_round(2, lambda: fleet.restart_server(wiped))
 
     fleet.kill_server(lost)
     shutil.rmtree(fleet.network.get_path(lost) / "state")
@@ -181,7 +169,7 @@ def test_rounds_are_exact_while_servers_are_killed_cut_off_wiped_and_replaced(fl
 
     # A certificate now needs the signatures of both the wiped server and the new one.
     def kill_and_pause():
-        fleet.kill_server(cut_off)
+        fleet.kill_server(CUT_OFF_SERVER)
         (process := fleet.network.get_process(paused)).suspend()
         fleet.stack.callback(process.resume)
         del fleet.clients[paused]

@@ -65,8 +65,8 @@ public final class CommandLinePhone implements Application {
 
     private void runVisit(String[] arguments) throws IOException {
         String taskDigest = arguments.length > 6 ? arguments[6] : "";
-        Task task =
-                new Task(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), taskDigest);
+        int probeCount = Integer.parseInt(arguments[2]);
+        Task task = new Task(probeCount, Integer.parseInt(arguments[3]), taskDigest);
         SigningKey key = KeyPairSigningKey.loadOrCreate(directory.toFile());
         byte[] serverList = Files.readAllBytes(directory.resolve("server_list.bin"));
         Phone phone = new Phone(directory.toFile(), serverList, task, key);

@@ -202,8 +202,8 @@ public final class VectorCheck {
         Task task = new Task(getInteger("probe_count"), getInteger("class_count"), "");
         int[] base = null;
         if (!values.get("base").isEmpty()) {
-            base =
-                    Arrays.stream(values.get("base").split(" ")).mapToInt(Integer::parseInt).toArray();
+            String[] classes = values.get("base").split(" ");
+            base = Arrays.stream(classes).mapToInt(Integer::parseInt).toArray();
         }
         boolean hasExponents = values.get("has_exponents").equals("1");
         PayloadCodec.Content content =
