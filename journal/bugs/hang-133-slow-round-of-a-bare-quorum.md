@@ -9,4 +9,6 @@
   the poll that makes the peers ready 30 s, the abort 20 s, and the second attempt over 90 s. Three directed runs, in which the peers pause
   during the bootstrap's proposal, took 66 to 117 s. They meet the limit, so the test still uses the seed.
 - **Fix:** None was tried. A shorter search could drop acknowledged votes.
-- **Test:** `tests/simulation/test_bare_quorum.py`, which is expected to fail.
+- **Test:** `tests/simulation/test_bare_quorum.py`, which was expected to fail.
+- **Since the ledger:** The seed runs differently, and meets the limit: its two rounds together took 96 s on one commit and 163 s on another. That is
+  chance, not a fix, since the waits still add up. The test is now an ordinary one that ends after the liveness phase, where it used to fail.
