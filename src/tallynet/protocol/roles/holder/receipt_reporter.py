@@ -10,6 +10,7 @@ from collections.abc import Container, Iterable
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import (
     Fragment,
     FragmentKey,
@@ -80,6 +81,9 @@ class ReceiptReporter:
             for group in groups.values()
         ]
         self._store.save_fragments()
-        self._disk.call_after_sync(
-            lambda: self._outbox.send_message(leader, Receipts(self._height, receipts))
-        )
+        self._disk.call_after_sync(lambda: self._send_synced_receipts(leader, receipts))
+
+    def _send_synced_receipts(self, leader: int, receipts: list[Receipt]) -> None:
+        """A commit that ends the height may have erased the fragments instead of storing them."""
+        if self._disk.read_row(Key(Table.DECISION, self._height)) is None:
+            self._outbox.send_message(leader, Receipts(self._height, receipts))
