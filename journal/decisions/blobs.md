@@ -77,6 +77,15 @@ Transfers now also wait for the first 5 s of a round, and yield for 30 s at most
 On uplinks of 64 kbit/s, a fold still filled every link for 150 s, and repeated shares after 2 s that took 15 s to leave. A repeat now waits for the link's declared rate, and a share that takes over
 1 s is followed by a pause of three times its duration.
 
+**Substitutes were the largest cost.** In a simulated `live_fleet` of 300 peers, 8% drop out for seconds in each round. A fold replaced such an executor as the open round does, and the
+substitute rebuilt every vote to get one slice. Round 4 then took 26 s and 18 V a peer, where commit c73fe01 uploads 1.8 V. A final fold now waits for its executors: for 60 s within a
+height, and 5 minutes in all, unless a server is leaving or a checkpoint has passed. It also prefers the substitute that counted a slice during the round to a holder that missed the decision.
+My first guess was the old repair of votes; deferring that for 60 s changed nothing (143 and 141 KB a peer), and was dropped.
+
+Rounds 3 to 5 then have a p99 of 1.9 to 2.6 s, and upload 2.2 to 2.6 V a peer, the worst 20 to 29 V. A fold often takes two rounds, since all of its executors must answer within one height.
+
+A writer also forgot its receipts after 20 s without a demand, so a fold that spanned a decision sent every share twice. They now last until the sum is recorded, or 5 minutes.
+
 ## Cost
 
 Simulated, for `keyboard` with 1,000 peers and 10 s between rounds (`tallynet simulate-fleet --peers 1000 --workload keyboard --idle-seconds 10 --traffic`), round 3:

@@ -14,6 +14,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     join_peers,
+    request_checkpoint,
     run_round,
     start_network,
 )
@@ -150,6 +151,20 @@ def test_rounds_without_a_pause_do_not_starve_their_sums():
         simulation.scheduler.advance_time(2)
         run_round(simulation, range(5))
     assert any(decision.stored for decision in simulation.chain.decisions)
+
+
+def test_later_height_confirms_a_blob_without_sending_it_again():
+    simulation = start_network(5, FIXED_RATES)
+    store_blob(simulation, 0)
+    simulation.scheduler.advance_time(60)
+    request_checkpoint(simulation, 0)
+    simulation.wait_for_catch_up(range(5), TIMEOUT_SECONDS)
+    sizes = []
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: sizes.extend(len(m.fragments) for m in frame if type(m) is StoreBlob)
+    )
+    assert store_blob(simulation, 0)
+    assert sizes == [0] * 4
 
 
 def test_recorded_blobs_are_not_confirmed_again():

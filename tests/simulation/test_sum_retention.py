@@ -8,6 +8,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest
+from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.records import manifest as manifests
 from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
 from tallynet.simulation.margins import check_margins, wait_for_shares
@@ -17,6 +18,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     PROBE_COUNT,
     TIMEOUT_SECONDS,
+    count_sent_messages,
     get_status,
     join_peers,
     list_abort_reasons,
@@ -170,6 +172,22 @@ def test_voter_without_its_disk_learns_its_vote_after_all_holders_are_replaced()
     simulation.clients[6].submit_vote(2)
     simulation.wait_for_answers(TIMEOUT_SECONDS)
     assert list(simulation.clients[6].answer_times) == [(2, VoteState.ACKNOWLEDGED.value)]
+
+
+def test_fold_waits_for_an_executor_that_drops_out_briefly():
+    simulation = start_network(20, FIXED_RATES)
+    run_round(simulation, range(20))
+    proposer, cell = (
+        get_status(simulation, 0).proposer,
+        simulation.chain.get_epoch(2).layout.cells[0],
+    )
+    cut = simulation.cut_off_peers([min(set(cell.holders[: cell.slice_count]) - {proposer})])
+    counts = count_sent_messages(simulation)
+    simulation.scheduler.advance_time(30)
+    simulation.network.remove_cut(cut)
+
+    wait_for_sums(simulation)
+    assert not counts[RestoreRequest]
 
 
 # Margins and repair

@@ -77,7 +77,15 @@ class TallyPlan:
     def iterate_executors(self, task: Task) -> Iterator[int]:
         """Once the height is decided, current peers succeed those that are gone."""
         epoch, graph, layout = self.epoch, self.graph, self._history.epoch.layout
-        if not self._is_open_fold:  # otherwise the current SUM executors have its inputs
+        if self.is_final:  # the substitute of a peer that has missed the decision has the output
+            reachable, absent = self._history.get_decision(epoch.height).reachable, []
+            for peer in graph.iterate_executors(task, epoch.height):
+                if peer in reachable:
+                    yield peer
+                else:
+                    absent.append(peer)
+            yield from absent
+        elif not self._is_open_fold:  # otherwise the current SUM executors have its inputs
             yield from graph.iterate_executors(task, epoch.height)
         task = graph.find_source(task)
         if graph.get_kind(task) is TaskKind.COUNT:

@@ -67,6 +67,8 @@ class BlobWriter:
     def store_blob(self, round_number: int, data: bytes, is_urgent: bool) -> bool:
         """Return whether enough of this height's keepers have fsynced `data`. Repeat until then."""
         assert len(data) <= MAX_BLOB_BYTES
+        if self._history.find_final_sum(round_number) is not None:  # no decision needs it any more
+            return False
         if (write := self._writes.get((round_number, data))) is None:
             write = _Write(
                 round_number, data, hash_blob(data), self._detector.create_retries(), is_urgent
@@ -90,12 +92,17 @@ class BlobWriter:
 
     def check_timeouts(self) -> None:
         now, height = self._clock.now, self._history.height
-        self._writes = {key: write for key, write in self._writes.items() if now < write.expiry}
+        # The receipts outlast the demand, which the next height renews unless it records the blob.
+        self._writes = {
+            key: write
+            for key, write in self._writes.items()
+            if now < write.expiry + self._timing.repair_delay_seconds / 2
+            and self._history.find_final_sum(write.round_number) is None
+        }
         writes = [
             write
             for write in self._writes.values()
-            if write.complete_height != height
-            and self._history.find_final_sum(write.round_number) is None  # its keepers repair it
+            if now < write.expiry and write.complete_height != height
         ]
         if writes and not (
             self._gate.check_gate() and self._clock.check_deadline(self._resume_time)

@@ -42,6 +42,7 @@ class FoldDriver:
         self._height_time = self._clock.now
         self._start_time: float | None = None  # None until it is needed at this height
         self._unstored_rounds: list[int] = []  # the final ones without a recorded sum
+        self._final_times: dict[int, float] = {}  # since when this process has known each of them
         self._sums: dict[int, Sum] = {}  # by round
         self._recording_time = math.inf
 
@@ -86,13 +87,15 @@ class FoldDriver:
             if self._open_height < history.epoch.round_height:
                 self._open_height = None
             elif history.epoch.round_number not in self._sums:
-                self._run_fold(self._open_height)
+                self._run_fold(self._open_height, is_substitute_allowed=True)
         start_time = self._height_time + self._timing.warm_up_delay_seconds
         if self._find_start_time() == math.inf or not self._clock.check_deadline(start_time):
             return
         self._select_rounds()
         for round_number in list(self._deadlines):
-            if self._run_fold(history.get_last_height(round_number)):
+            if self._run_fold(
+                history.get_last_height(round_number), self._is_overdue(round_number)
+            ):
                 del self._deadlines[round_number]
                 time = self._clock.now + self._timing.recording_delay_seconds
                 self._recording_time = min(self._recording_time, time)
@@ -112,6 +115,9 @@ class FoldDriver:
         if self._index not in (ranked := list(dict.fromkeys(candidates))):
             return math.inf
         self._unstored_rounds = self._history.list_unstored_rounds()
+        self._final_times = {
+            n: self._final_times.get(n, self._height_time) for n in self._unstored_rounds
+        }
         if not self._unstored_rounds:
             return math.inf
         delay = ranked.index(self._index) * timing.fold_timeout_seconds
@@ -135,10 +141,24 @@ class FoldDriver:
             for number in rounds[:MAX_ACTIVE_FOLD_COUNT]
         }
 
-    def _run_fold(self, height: int) -> bool:
+    def _is_overdue(self, round_number: int) -> bool:
+        """Return whether the fold should no longer wait for executors that have dropped out.
+
+        A substitute lacks their slices, and rebuilds every vote of the cell to get them.
+        """
+        epoch, timing = self._history.epoch, self._timing
+        if epoch.layout.leaving or epoch.height > epoch.round_height:
+            return True
+        deadline = min(
+            self._height_time + timing.fold_timeout_seconds,
+            self._final_times[round_number] + timing.repair_delay_seconds / 2,
+        )
+        return self._clock.now >= deadline
+
+    def _run_fold(self, height: int, is_substitute_allowed: bool) -> bool:
         """Return whether its sum is stored."""
         self._clock.schedule_tick()
-        manifest = self._height_states.demand_fold(height)
+        manifest = self._height_states.demand_fold(height, is_substitute_allowed)
         if manifest is None or not self._store_manifest(manifest):
             return False
         self._sums[manifest.round_number] = manifest.build_sum()

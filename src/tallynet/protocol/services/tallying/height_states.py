@@ -157,7 +157,7 @@ class HeightStates:
                 self._add_runner(state, None)
         return self._height_states[height]
 
-    def demand_fold(self, height: int) -> Manifest | None:
+    def demand_fold(self, height: int, is_substitute_allowed: bool = True) -> Manifest | None:
         """Have the tally of the ledger that follows the decided `height` stored as blobs.
 
         Repeat the call in each check until it returns their manifest. An abort or a `Final` voids
@@ -166,7 +166,7 @@ class HeightStates:
         if (plan := self._find_fold_plan(height)) is None or plan.ledger is None:
             return None
         runner = self._get_runner(height, None)
-        if runner is None or (output := runner.demand_fold()) is None:
+        if runner is None or (output := runner.demand_fold(is_substitute_allowed)) is None:
             return None
         ledger, digest = plan.ledger, output.digest
         if isinstance(outcome := self._history.get_decision(height).outcome, Final):

@@ -257,10 +257,10 @@ class TaskRunner:
         self._remove_job(rows)
         return output.tally
 
-    def demand_fold(self) -> Output | None:
+    def demand_fold(self, is_substitute_allowed: bool) -> Output | None:
         """Return the digest and the parts of the tally once they are stored, or demand that."""
-        self._demand_job(job := self._get_job(self._graph.fold_root), NO_PEERS)
-        return job.output
+        self.demand_task(self._graph.fold_root, NO_PEERS, is_substitute_allowed)
+        return self.get_output(self._graph.fold_root)
 
     def handle_request(self, sender: int, request: TaskRequest) -> None:
         edge, row_offset = request.edge, request.row_offset
@@ -268,7 +268,11 @@ class TaskRunner:
             raise RemoteProtocolError(f"row_offset is {row_offset}; {edge} has no such row")
         job, job_id = self._get_job(edge.task), 0 if self._is_current else request.job_id
         job.subscribers[sender, edge] = _Subscription(job_id, row_offset, request.lacks_base)
-        job.is_substitute_allowed = request.is_substitute_allowed
+        # A fold that waits for its executors must not hold back a read of the same tasks.
+        is_read = not self._is_current and self._clock.now < job.demand_expiry
+        job.is_substitute_allowed = request.is_substitute_allowed or (
+            is_read and job.is_substitute_allowed
+        )
         job.permission = request.permission
         self._demand_job(job, request.unreachable)
         self._publish_output(job)
