@@ -163,10 +163,10 @@ def build_churn(peer_count: int, seed: int) -> Workload:
     )
 
 
-def build_carry_over(peer_count: int, seed: int) -> Workload:
-    """Half of the peers vote, a fifth of those are killed, and a join aborts the attempt.
+def build_join_in_round(peer_count: int, seed: int) -> Workload:
+    """Half of the peers vote, a fifth of those are killed, and a join ends the height.
 
-    The join waits a minute for the quorum, so the other half votes only after 85 s.
+    The other half votes only after 85 s. The checkpoint of the join keeps all votes in place.
     """
     joiner, peers = peer_count - 1, shuffle_peers(peer_count - 1, seed)
     times = np.full(peer_count, 85.0)
@@ -180,12 +180,11 @@ def build_carry_over(peer_count: int, seed: int) -> Workload:
         generate_votes=sampled.build_sparse_votes(seed),
         generate_submit_times=lambda round_number: times * (round_number == 2),
         cohorts=["first"] * joiner + [get_own_cohort(joiner)],
-        carrying_rounds=[2],
     )
 
 
 def build_carry_over_lost_cell(peer_count: int, seed: int) -> Workload:
-    """Like `carry_over`, but two thirds of one small cell are killed until after the abort.
+    """Half of the peers vote, a fifth of those stop, and two thirds of a cell miss the abort.
 
     Its votes can be rebuilt only once those return. It needs at least 40 peers.
     """

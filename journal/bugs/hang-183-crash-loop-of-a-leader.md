@@ -1,4 +1,4 @@
-# hang-183: a leader that keeps losing its disk stalls a slow carry-over (open)
+# hang-183: a leader that keeps losing its disk stalls a slow carry-over
 
 ## Found
 
@@ -14,6 +14,6 @@ Each new process takes the lead again, and ends before one vote is rebuilt and d
 Each of the three for [hang-221](hang-221-crash-loop-of-a-proposer.md) passed this bug's test, but stalled other cases.
 One of them changed only the choice of the proposer, so that role is part of the cause.
 
-## Test
+## Closed by the [ledger](../decisions/ledger.md)
 
-The last case of `test_round_outlasts_a_long_carry_over` in `tests/simulation/test_crash_loops.py` is expected to fail.
+A lost disk now causes a checkpoint, which moves no vote. The last case of `test_round_outlasts_a_long_carry_over` passes.

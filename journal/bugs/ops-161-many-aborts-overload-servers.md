@@ -1,4 +1,4 @@
-# ops-161: dozens of aborts in one round overload the servers of a large fleet (open)
+# ops-161: dozens of aborts in one round overload the servers of a large fleet
 
 ## Found
 
@@ -25,3 +25,7 @@ does not prove that its attempt admitted none, and omitting them from `EvidenceR
 ## Test
 
 `test_search_does_not_grow_with_attempts_that_have_no_vote` in `tests/simulation/test_many_aborts.py` is expected to fail.
+
+## Closed by the [ledger](../decisions/ledger.md)
+
+A join aborts nothing, and an inventory has no entry for a height without votes. The test passes. The run with 40,000 phones was not repeated.

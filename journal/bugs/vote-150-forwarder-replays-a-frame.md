@@ -11,3 +11,7 @@
   could no longer drop repeats. That is a new wire format, and a peer that lies could still stall a round. `docs/security.md` states the limit.
 - **Tests:** `test_replayed_frame_is_refused` in `tests/protocol/test_tunnel_security.py` is expected to fail.
   `test_replayed_tunnel_frames_change_no_result` in `tests/simulation/test_tunnels.py` replays each frame of a carry-over three times.
+
+## Closed by the [ledger](../decisions/ledger.md)
+
+Tunnels are deleted, so no peer forwards a frame.

@@ -49,3 +49,7 @@ copy. In the simulator, a phone with 32 kbit/s sent 932 kB for 4 votes of 94 kB.
 ## Tests
 
 `tests/simulation/test_tunnels.py`, in which the two tests of what is left are expected to fail, and `tests/protocol/test_tunnel_security.py`.
+
+## Closed by the [ledger](../decisions/ledger.md)
+
+Tunnels are deleted, so no phone forwards a vote. A holder that only phones reach counts as down; `tests/simulation/test_split_servers.py` has the same faults.

@@ -45,3 +45,31 @@ carry-over moved 1.9 votes a second, so one new phone cost about three hours (ca
 - **A checkpointed batch is repaired like a final round.** The first seeds failed on that: a repairer's extra parity was refused as an invalid
   index once an abort had released the batch.
 - **Tests obtained an abort by removing an unused index.** That is now a checkpoint, so the simulator injects a false report of a lost vote.
+
+## Recovery in place
+
+An `Abort` first closes the cells that can close, and releases the others. Carry-over, tunnels and their nine messages are deleted.
+
+| who collects the inventories | verdict |
+| --- | --- |
+| The proposer asks each holder | A new request with its own retries, and a fan-in of all holders after a tally timeout. |
+| The leader of a current cell, for one old cell | It keeps most of the old search, with its timeouts. |
+| **They ride in the replies of the poll** | Chosen: no message and no timer. The relay tree merges them, "complete" is already defined, and a poll is of one height by construction. An entry has about 35 bytes, and each poll repeats it until a checkpoint lists the vote. |
+
+- **Only a checkpoint recovers.** An `Abort` could recover too and save a height, but the poll would then have to ask for the open cells' votes.
+- **The recovery checkpoint keeps the layout.** The abort may have left out servers with partial links, which answer the poll.
+- **Corrupt fragments look recoverable for ever.** So a release names a vote as *abandoned* if all of its holders answered, or if it was recovered once.
+- **No waiver.** A `Final` waits until a majority of the servers has the sum of the recovered votes. With 2 of 5 servers left, format 6 finalized and
+  the round now waits for the operator. Three directed tests gained that step. While it waits, checkpoints are allowed again, since removals need one.
+- **The slot of a wiped voter is no longer guarded** (`SlotFree`, `is_exclusive`). That cost two message fields, a round trip for every restarted voter, and
+  `vote_unknown` in open rounds, to keep a second vector from replacing an aborted first one. Either is one vote of that voter.
+
+What the tests and seeds found:
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A recovered round waited 60 s, twice | Blob transfers yield to a closed cell, for 30 s each; and a fold that had begun earlier lacked the recovered batch | That sum does not yield, and a recovery restarts the fold |
+| One partly connected server stalled the round | It ran a STORE task, reached no majority of keepers, and nothing replaced it | It refuses the task |
+| Joins starved a round on 64 kbit/s links | The checkpoints that a waiting round allows also registered phones, which raised its quorum | Only servers join a round that has enough votes |
+| `first_missing_round` never cleared | Every server judged a released cell by the last decision, which still listed returned holders as absent | Only the proposer reports that, from its poll |
+| A lost vote of a checkpointed batch was noticed only by the tally timeout | A failed rebuild reported only at the current height | It reports for every batch of the open round |

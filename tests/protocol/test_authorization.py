@@ -1,7 +1,5 @@
 """Each message type is handled only from a peer with the right role."""
 
-import itertools
-
 import pytest
 from msgspec.structs import fields, replace
 
@@ -11,7 +9,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.frames import MESSAGE_TYPES
 from tallynet.protocol.messages.history import FreshnessRequest
-from tallynet.protocol.messages.links import Ping, PingPayload, Pong, TunnelFrame
+from tallynet.protocol.messages.links import Ping, PingPayload, Pong
 from tallynet.protocol.messages.reports import CellReport
 from tallynet.protocol.messages.tallying import (
     FragmentsReply,
@@ -48,14 +46,12 @@ TYPES_BY_ROLES = [
     (SERVERS | {"unregistered"}, "Heartbeat"),  # of node 0
     (REGISTERED, "Decided HistoryPage"),
     (REGISTERED, "ChangeRequest FreshnessRequest AttendanceRequest"),
-    (REGISTERED, "RouteRequest RouteReply TunnelFrame"),
     (SERVERS | CELL, "FreshnessReply CellReport ClosedSetRequest ClosedSetReply"),
     (
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
-        " RemovalReply FragmentsReply TaskRequest EvidenceReply"
-        " SettlementRequest SettlementReply"
+        " RemovalReply FragmentsReply TaskRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
@@ -67,9 +63,9 @@ TYPES_BY_ROLES = [
     (CELL, "AdmitRequest Upload"),
     (
         HOLDERS,
-        "StoreFragments DispersalRequest UploadRequest Receipts CarryRequest CarryReply Admission"
+        "StoreFragments DispersalRequest UploadRequest Receipts Admission"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
-        " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree EvidenceRequest TaskRefusal"
+        " LeaseRequest LeaseRenewal ReceiptRequest CellView TaskRefusal"
         " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
     ),
 ]
@@ -165,21 +161,6 @@ def test_message_from_a_wrong_role_is_refused(idle_network, message_type, values
         assert not peer.collect_effects().messages
 
 
-def test_only_a_tunnel_frame_between_two_servers_is_forwarded():
-    simulation = start_two_cells()
-    receiver, peers = find_roles(simulation)
-
-    def is_forwarded(source, destination):
-        frame = TunnelFrame(simulation.chain.epoch.height, source, destination, bytes(32))
-        peer = simulation.nodes[receiver].process.peer
-        peer.handle_message(source, peer.tag_message(frame), peer._clock.now)
-        return bool(peer.collect_effects().messages)
-
-    pairs = itertools.permutations(sorted(ENROLLED), 2)
-    forwarded = {pair for pair in pairs if is_forwarded(*map(peers.get, pair))}
-    assert forwarded == set(itertools.permutations(SERVERS))
-
-
 @pytest.mark.parametrize("state", ["open", "aborted", "checkpointed", "final"])
 def test_only_holders_of_its_cell_get_the_fragments_of_a_vote(state):
     simulation = start_two_cells()
@@ -204,8 +185,7 @@ def test_only_holders_of_its_cell_get_the_fragments_of_a_vote(state):
         if list_replies(simulation, sender, receiver, request, FragmentsReply)
     }
 
-    carriers = current.layout.get_cell(voter).holders if state == "aborted" else ()
-    expected = {voter, *epoch.layout.cells[0].holders, *carriers} - {receiver}
+    expected = {voter, *epoch.layout.cells[0].holders} - {receiver}
     assert served == expected and senders["phone"] not in served
 
 

@@ -11,7 +11,7 @@ from tallynet.consensus.peer_set import MAX_PEER_INDEX, PeerSet
 from tallynet.protocol.environment.disk import build_initial_batch
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Settings
-from tallynet.protocol.messages.dispersal import CarryRequest
+from tallynet.protocol.messages.dispersal import CellView
 from tallynet.protocol.messages.frames import decode_messages, encode_messages
 from tallynet.protocol.peer import Peer
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -79,7 +79,6 @@ class MutatingNetwork:
             seed,
             self.now,
             timing,
-            compute_shared_secret=lambda _: bytes(32),
         )
 
     def apply_effects(self, index):
@@ -146,7 +145,7 @@ def test_altered_messages_raise_only_remote_protocol_errors(seed):
 
 def test_frame_whose_peer_sets_expand_past_the_limit_is_refused():
     full_set = PeerSet((1 << MAX_PEER_INDEX + 1) - 1)
-    frame = encode_messages([CarryRequest(2, 0, full_set)] * 400)
+    frame = encode_messages([CellView(2, full_set)] * 400)
     assert len(frame) < 8_000
     with pytest.raises(msgspec.DecodeError, match="peer sets need more than"):
         decode_messages(frame)

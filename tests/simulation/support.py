@@ -12,12 +12,14 @@ from tallynet.protocol.interface import VoteState
 from tallynet.protocol.records.decision import Abort, Checkpoint
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.voter.voter import Vote
+from tallynet.simulation.network import Cut
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 
 PROBE_COUNT = 12
 FIXED_RATES = Timing(measurement_interval_seconds=0)  # no peer corrects its link hint
+PROMPT_CHANGES = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
 TIMEOUT_SECONDS = 90  # virtual
 
 
@@ -34,6 +36,23 @@ def start_network(members, timing=None, seed=0, chunk_seconds=0.0, **settings):
     start_peers(simulation, list(simulation.nodes))
     simulation.scheduler.advance_time(3)  # past the warm-up
     return simulation
+
+
+def start_fleet(server_count, phone_count, outbound_only_count=0, **settings):
+    """Return a simulation, its servers and its intermittent peers, which have the last indices."""
+    first_phone = server_count + outbound_only_count
+    members = [
+        build_member(i, accepts_inbound=i < server_count, is_intermittent=i >= first_phone)
+        for i in range(first_phone + phone_count)
+    ]
+    simulation = start_network(members, PROMPT_CHANGES, **settings)
+    return simulation, list(range(server_count)), list(range(first_phone, len(members)))
+
+
+def cut_links(simulation, sources, destinations):
+    cut = Cut(PeerSet.from_indices(sources), PeerSet.from_indices(destinations))
+    simulation.network.cuts.append(cut)
+    return cut
 
 
 def start_peers(simulation, peers):
@@ -126,6 +145,27 @@ def list_abort_reasons(simulation):
 def list_checkpoints(simulation):
     outcomes = [decision.outcome for decision in simulation.chain.decisions]
     return [outcome for outcome in outcomes if isinstance(outcome, Checkpoint)]
+
+
+def list_recovered_voters(simulation):
+    batches = [batch for item in list_checkpoints(simulation) for batch in item.recovered]
+    return [voter for batch in batches for voter in batch.voters]
+
+
+def remove_lost_servers(simulation, operator, servers):
+    """Wait until the round reports that it needs `servers`, and then confirm their loss."""
+
+    def is_waiting():
+        return "majority of the servers" in get_status(simulation, operator).progress.reason
+
+    simulation.wait_until(is_waiting, TIMEOUT_SECONDS, "the wait for the servers")
+    removals = [
+        simulation.sign_change(Removal(peer, is_loss_confirmed=True, allows_single_server=True))
+        for peer in servers
+    ]
+    process = simulation.nodes[operator].process
+    process.call_peer(process.peer.requests.submit_removals, removals)
+    process.request_flush()
 
 
 def request_checkpoint(simulation, operator=0):

@@ -4,10 +4,8 @@ import itertools
 
 import pytest
 
-from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.messages.cell_log import CellReply
-from tallynet.protocol.messages.dispersal import AdmitRequest, CarryRequest, StoreFragments
+from tallynet.protocol.messages.dispersal import AdmitRequest, StoreFragments
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
@@ -24,7 +22,9 @@ from tests.simulation.support import (
     join_peers,
     list_abort_reasons,
     list_checkpoints,
+    list_recovered_voters,
     list_running_peers,
+    remove_lost_servers,
     run_round,
     start_network,
     start_peers,
@@ -54,7 +54,6 @@ def test_vote_is_carried_if_its_voter_loses_its_disk_while_it_submits_again():
     abort_attempt(simulation)
     simulation.scheduler.advance_time(1)  # the new leader has only the voter's announcement
     simulation.nodes[voter].replace_storage(backup)
-    simulation.network.lost_types = {StoreFragments, CarryRequest}  # while the voter is suspected
     start_peers(simulation, [voter])
     simulation.scheduler.advance_time(5)
     simulation.network.lost_types = set()
@@ -168,28 +167,20 @@ def test_blocked_cell_needs_half_of_the_abort_timeout_if_no_voter_returns():
     assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
 
 
-def test_vote_of_a_running_voter_is_not_carried_while_its_request_is_delayed():
+def test_abort_releases_only_the_blocked_cell():
     simulation = block_cell_after_one_vote(FIXED_RATES)
+    kept_cell, blocked_cell = simulation.chain.epoch.layout.cells
     submit_votes(simulation, list_running_peers(simulation))
     simulation.scheduler.advance_time(1)
     simulation.network.lost_types.add(AdmitRequest)
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
-    simulation.scheduler.advance_time(FIXED_RATES.ping_timeout_seconds)
-    assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1
+
+    abort = simulation.chain.decisions[-1].outcome
+    assert abort.batch.voters == kept_cell.voters
+    assert [list(release.cells) for release in abort.released] == [[blocked_cell.index]]
 
 
-def test_vote_of_an_absent_voter_is_carried_before_phase_1_has_ended():
-    simulation = block_cell_after_one_vote(FIXED_RATES)
-    simulation.wait_until(
-        lambda: simulation.count_marks()[Mark.ABORTED_FOR_CELL], TIMEOUT_SECONDS, "the abort"
-    )
-    simulation.network.lost_types.add(CellReply)
-    submit_votes(simulation, list_running_peers(simulation))
-    simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds)
-    assert simulation.count_marks()[Mark.VOTE_CARRIED] == 1
-
-
-def test_new_cell_leader_carries_no_vote_that_is_already_admitted():
+def test_new_cell_leader_causes_no_second_recovery():
     timing = Timing(membership_delay_seconds=1, measurement_interval_seconds=0)
     simulation = start_network(24, timing)
     admit_votes(simulation, range(12))
@@ -202,7 +193,8 @@ def test_new_cell_leader_carries_no_vote_that_is_already_admitted():
     admit_votes(simulation, [last_voter])
     simulation.scheduler.advance_time(20)
 
-    assert (epoch.attempt, simulation.count_marks()[Mark.VOTE_CARRIED]) == (2, 0)
+    recovered = list_recovered_voters(simulation)
+    assert (simulation.chain.epoch.attempt, len(set(recovered))) == (2, len(recovered))
 
 
 def test_votes_are_carried_over_although_all_of_their_voters_are_offline():
@@ -262,6 +254,7 @@ def test_waiting_outbound_only_voters_do_not_prevent_the_abort_of_a_blocked_cell
         simulation.scheduler.advance_time(11)
     simulation.scheduler.advance_time(120)
     simulation.network.remove_cut(cut)
+    remove_lost_servers(simulation, server, set(range(5)) - {server})
 
     final_round = simulation.wait_for_round(1, TIMEOUT_SECONDS)
     assert final_round.counted.keys() == {*voters, *offline_voters}

@@ -1,7 +1,6 @@
 """hang-110: a backup leads for the voters that miss its predecessor, despite brief suspicions."""
 
-from tests.simulation.support import TIMEOUT_SECONDS, submit_votes
-from tests.simulation.test_carry_over import cut_links, start_fleet
+from tests.simulation.support import TIMEOUT_SECONDS, cut_links, start_fleet, submit_votes
 
 
 def test_brief_suspicions_of_the_leader_do_not_restart_the_takeover_delay():

@@ -4,7 +4,6 @@ import pytest
 
 from tallynet.consensus.messages import Accept
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.dispersal import Admission, StoreFragments
 from tallynet.protocol.messages.relay import RelayRequest
@@ -12,6 +11,7 @@ from tallynet.protocol.records.decision import Checkpoint
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    PROMPT_CHANGES,
     TIMEOUT_SECONDS,
     admit_votes,
     get_status,
@@ -21,24 +21,12 @@ from tests.simulation.support import (
     read_tally,
     request_checkpoint,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     submit_votes,
     wait_for_answer,
 )
-
-TIMING = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
-
-
-def start_fleet(server_count=7, phone_count=14, **settings):
-    members = [
-        build_member(
-            index, accepts_inbound=index < server_count, is_intermittent=index >= server_count
-        )
-        for index in range(server_count + phone_count)
-    ]
-    simulation = start_network(members, TIMING, **settings)
-    return simulation, list(range(server_count)), list(range(server_count, len(members)))
 
 
 def remove_peer(simulation, peer):
@@ -64,7 +52,7 @@ CHANGES = {
 @pytest.mark.parametrize("holders_per_cell", [96, 3])
 @pytest.mark.parametrize("change", CHANGES)
 def test_change_aborts_nothing_and_moves_no_vote(change, holders_per_cell):
-    simulation, _, phones = start_fleet(holders_per_cell=holders_per_cell)
+    simulation, _, phones = start_fleet(7, 14, holders_per_cell=holders_per_cell)
     admit_votes(simulation, phones[:6])
     simulation.stop_peers(phones[:6])
     heights = set()
@@ -86,7 +74,7 @@ def test_change_aborts_nothing_and_moves_no_vote(change, holders_per_cell):
 
 
 def test_removed_voter_stays_counted_but_not_for_the_quorum():
-    simulation = start_network(10, TIMING)
+    simulation = start_network(10, PROMPT_CHANGES)
     admit_votes(simulation, [8, 9])
     remove_peer(simulation, 9)
     admit_votes(simulation, range(4))  # with peer 8, five of the six that nine peers need
@@ -100,7 +88,7 @@ def test_removed_voter_stays_counted_but_not_for_the_quorum():
 
 
 def test_no_vote_waits_two_seconds_for_a_checkpoint():
-    simulation, _, phones = start_fleet(phone_count=60)
+    simulation, _, phones = start_fleet(7, 60)
     admit_votes(simulation, phones[:1])
     simulation.request_removal(simulation.nodes[0].process, [999])
     latencies = {}
@@ -115,7 +103,7 @@ def test_no_vote_waits_two_seconds_for_a_checkpoint():
 
 
 def test_steady_joins_do_not_starve_a_round():
-    simulation = start_network(10, TIMING, straggler_timeout_seconds=40)
+    simulation = start_network(10, PROMPT_CHANGES, straggler_timeout_seconds=40)
     admit_votes(simulation, range(5))
     for _ in range(40):
         simulation.add_node(build_member(peer := len(simulation.nodes))).start_process()
@@ -129,7 +117,7 @@ def test_steady_joins_do_not_starve_a_round():
 
 
 def test_straggler_timeout_survives_a_checkpoint():
-    simulation = start_network(5, TIMING, straggler_timeout_seconds=60)
+    simulation = start_network(5, PROMPT_CHANGES, straggler_timeout_seconds=60)
     admit_votes(simulation, range(4))
     start_time = simulation.scheduler.now
     simulation.scheduler.advance_time(30)
@@ -142,7 +130,7 @@ def test_straggler_timeout_survives_a_checkpoint():
 
 @pytest.mark.parametrize("has_disk", [True, False])
 def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_disk):
-    simulation, _, (phone, *_) = start_fleet()
+    simulation, _, (phone, *_) = start_fleet(7, 14)
 
     def lose_admissions(_, destination, frame):
         frame[:] = [message for message in frame if type(message) is not Admission]
@@ -165,7 +153,7 @@ def test_listed_voter_that_missed_its_admission_is_answered_from_the_ledger(has_
 
 @pytest.mark.parametrize("restarts_leader", [False, True])
 def test_successor_finishes_the_checkpoint_of_a_lost_proposer(restarts_leader):
-    simulation, _, phones = start_fleet()
+    simulation, _, phones = start_fleet(7, 14)
     admit_votes(simulation, phones[:3])
     status, closed_heights = get_status(simulation, 0), []
 
@@ -185,3 +173,17 @@ def test_successor_finishes_the_checkpoint_of_a_lost_proposer(restarts_leader):
 
     assert isinstance(simulation.chain.decisions[1].outcome, Checkpoint)
     assert simulation.count_marks()[Mark.CHECKPOINT_ADOPTED] and not list_abort_reasons(simulation)
+
+
+def test_full_cells_cause_checkpoints_whose_batches_are_folded(monkeypatch):
+    monkeypatch.setattr("tallynet.protocol.roles.proposer.checkpoint_policy.MAX_CELL_VOTE_COUNT", 5)
+    simulation, servers, phones = start_fleet(7, 40)
+    placement_height = simulation.chain.epoch.placement_height
+    for phone in phones[:24]:
+        admit_votes(simulation, [phone])
+        simulation.scheduler.advance_time(7)
+
+    assert [len(item.batch.voters) for item in list_checkpoints(simulation)] == [5] * 4
+    assert len(simulation.chain.epoch.ledger.summed_voters) >= 10
+    assert simulation.chain.epoch.placement_height == placement_height
+    assert len(run_round(simulation, [*servers, *phones[24:]]).counted) == 47

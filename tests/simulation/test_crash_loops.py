@@ -32,7 +32,9 @@ def restart_server(simulation, server, uptime_seconds):
     simulation.scheduler.advance_time(uptime_seconds)
 
 
-def check_round_is_decided(simulation, phones, server, uptime_seconds, timeout_seconds):
+def check_round_is_decided(
+    simulation, phones, server, uptime_seconds, timeout_seconds, catch_up_seconds=TIMEOUT_SECONDS
+):
     """`phones` vote and stop. The round then waits for the servers, which do not vote."""
     for phone in phones:
         admit_votes(simulation, [phone])
@@ -45,7 +47,7 @@ def check_round_is_decided(simulation, phones, server, uptime_seconds, timeout_s
         simulation.scheduler.advance_time(uptime_seconds)
     simulation.start_peers(phones)
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() == set(phones)
-    simulation.wait_for_catch_up([server], TIMEOUT_SECONDS)
+    simulation.wait_for_catch_up([server], catch_up_seconds)
 
 
 @pytest.mark.parametrize("uptime_seconds", [12, 20, 28])
@@ -62,17 +64,15 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
     [
         (7, 3, 20),
         (7, 1, 40),
-        pytest.param(
-            *(3, 2, 15),
-            marks=pytest.mark.xfail(strict=True, reason="hang-183: each restart regains the lead"),
-        ),
+        (3, 2, 15),
     ],
 )
 def test_round_outlasts_a_long_carry_over(server_count, server, uptime_seconds):
     peer_count, phones = (22, range(7, 21)) if server_count == 7 else (20, range(5, 17))
     members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(peer_count)]
     simulation = start_slow_network(members, uplink_kbps=64)
-    check_round_is_decided(simulation, phones, server, uptime_seconds, 600)
+    # The proof of the server's freshness queues behind the fragments for the round's sum.
+    check_round_is_decided(simulation, phones, server, uptime_seconds, 600, catch_up_seconds=150)
 
 
 @pytest.mark.xfail(

@@ -99,8 +99,8 @@ def test_final_waits_for_no_count_of_an_earlier_batch(holders_per_cell):
     simulation = start_fleet(holders_per_cell=holders_per_cell)
     for voters in (PHONES[:5], PHONES[5:6], PHONES[6:10]):
         add_batch(simulation, voters)
-    height, results = simulation.chain.epoch.height, record_messages(simulation, TaskResult)
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
+    height, results = simulation.chain.epoch.height, record_messages(simulation, TaskResult)
 
     assert len(run_round(simulation, [*SERVERS, *PHONES[10:]]).counted) == len(PEERS)
     assert {result.subject_height for result in results} == {height}
@@ -229,7 +229,7 @@ def test_open_round_goes_on_from_its_sum_without_the_votes(holders_per_cell):
 
 
 @pytest.mark.parametrize("is_aborted", [False, True])
-def test_open_fold_outlives_a_checkpoint_but_no_abort(is_aborted):
+def test_open_fold_outlives_a_checkpoint_and_an_abort_that_keeps_its_batch(is_aborted):
     simulation = start_fleet()
     add_batch(simulation, PHONES[:3])
     simulation.network.lost_types.add(BlobReceipt)
@@ -242,7 +242,7 @@ def test_open_fold_outlives_a_checkpoint_but_no_abort(is_aborted):
     demand_open_sum(simulation, 10)
 
     assert len(run_round(simulation, PEERS).counted) == len(PEERS)
-    assert list_sums(simulation) == ([] if is_aborted else [(1, 1)])
+    assert list_sums(simulation) == [(1, 1)]
 
 
 def test_tallies_of_an_open_round_reach_only_their_consumers():

@@ -13,9 +13,9 @@ from tests.simulation.support import (
     run_round,
     submit_votes,
 )
-from tests.simulation.test_carry_confirmations import check_round_stays_missing, is_round_missing
 from tests.simulation.test_maintenance import start_servers_and_phones
 from tests.simulation.test_outages import PHONES, SERVERS, VOTER, lose_disks
+from tests.simulation.test_unstored_votes import check_round_stays_missing, is_round_missing
 
 
 def start_idle_network(seed=0):

@@ -2,14 +2,10 @@
 
 from collections import Counter
 
-import pytest
-
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.environment.disk import Disk
-from tallynet.protocol.interface import Table
-from tallynet.protocol.messages.dispersal import EvidenceReply
-from tests.simulation.support import admit_votes, run_round
-from tests.simulation.test_carry_over import abort_attempt, start_fleet
+from tallynet.protocol.messages.relay import RelayReply
+from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
+from tests.simulation.support import abort_attempt, admit_votes, run_round, start_fleet
 
 ABORT_COUNT = 8  # more than the heights that `HeightStates` keeps loaded
 
@@ -57,11 +53,11 @@ def test_carry_over_rereads_no_fragments_of_an_earlier_abort(monkeypatch):
     """hang-201"""
     simulation, servers, phones = start_aborted_round()
     earlier_heights = simulation.chain.epoch.aborted_heights
-    calls = record_calls(monkeypatch, Disk, "list_names")
+    calls = record_calls(monkeypatch, InventoryReporter, "_list_votes")
 
     abort_attempts(simulation, 1)
 
-    heights = [height for table, height in calls if table is Table.FRAGMENT]
+    heights = [height for height, _ in calls]
     assert heights
     assert not Counter(height for height in heights if height in earlier_heights)
     assert set(phones) <= run_round(simulation, servers).counted.keys()
@@ -75,7 +71,9 @@ def count_evidence_entries(abort_count):
     entry_counts = []
 
     def record_evidence(_process, _sender, frame):
-        entry_counts.extend(len(item.evidence) for item in frame if type(item) is EvidenceReply)
+        entry_counts.extend(
+            len(item.evidence.inventory) for item in frame if type(item) is RelayReply
+        )
 
     simulation.hooks.on_receive.append(record_evidence)
     admit_votes(simulation, phones[:1])
@@ -83,6 +81,5 @@ def count_evidence_entries(abort_count):
     return sum(entry_counts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ops-161")
 def test_search_does_not_grow_with_attempts_that_have_no_vote():
     assert count_evidence_entries(ABORT_COUNT) <= 2 * count_evidence_entries(1)

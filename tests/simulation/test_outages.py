@@ -188,9 +188,7 @@ def cut_links(simulation, sources, destinations):
     simulation.network.cuts.append(Cut(*map(PeerSet.from_indices, (sources, destinations))))
 
 
-@pytest.mark.parametrize("is_voting", [False, True])
-@pytest.mark.parametrize("holders", [[0], [0, 1]])
-def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_voting):
+def split_servers_after_offline_votes(holders, is_voting):
     simulation = start_servers_and_phones(3, 14)
     phones, voters = range(3, 14), range(14, 17)
     omitted = sorted(set(SERVERS) - set(holders))
@@ -202,8 +200,28 @@ def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_
     end_outage()
     submit_votes(simulation, omitted if is_voting else [])
     simulation.scheduler.advance_time(1200)
+    return simulation, phones, voters
+
+
+@pytest.mark.parametrize(
+    ("holders", "is_healed", "is_voting"),
+    [([0], True, False), ([0], True, True), ([0, 1], False, False), ([0, 1], True, True)],
+)
+def test_server_that_reaches_only_phones_drops_no_acknowledged_vote(holders, is_healed, is_voting):
+    simulation, phones, voters = split_servers_after_offline_votes(holders, is_voting)
+    if is_healed:
+        simulation.network.cuts.clear()
+        simulation.scheduler.advance_time(TIMEOUT_SECONDS)
 
     assert set(voters) <= run_round(simulation, [*holders, *phones]).counted.keys()
+
+
+def test_voting_server_that_reaches_only_phones_drops_votes_only_with_a_recorded_abort():
+    simulation, phones, _ = split_servers_after_offline_votes([0, 1], is_voting=True)
+
+    assert set(phones) <= run_round(simulation, [0, 1, *phones]).counted.keys()
+    record = simulation.nodes[phones[0]].process.peer.requests.get_record(2)
+    assert 1 in [attempt.attempt for attempt in record.aborted_attempts]
 
 
 def test_servers_that_a_leader_misses_cause_no_abort_in_each_round():

@@ -6,13 +6,14 @@ from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.simulation.margins import wait_for_shares
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
+    abort_attempt,
     admit_votes,
     get_status,
     read_tally,
     run_round,
+    start_fleet,
     start_peers,
 )
-from tests.simulation.test_carry_over import abort_attempt, start_fleet
 from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, start_with_voter
 
 
@@ -33,7 +34,7 @@ def test_restarted_voter_repeats_its_acknowledgement_without_its_leader():
 
     assert get_status(simulation, voter).vote == "admitted"
     assert poll_vote(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
-    assert poll_vote(simulation, voter, SECOND) is VoteState.CATCHING_UP
+    assert poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
 
 
 def test_voter_supplies_its_vote_that_holders_have_carried_over():

@@ -18,9 +18,9 @@ from tests.simulation.support import (
     start_peers,
     synchronize_unix_clocks,
 )
-from tests.simulation.test_carry_confirmations import check_round_stays_missing, is_round_missing
 from tests.simulation.test_maintenance import start_servers_and_phones
 from tests.simulation.test_removals import submit_removals, wait_for_removal
+from tests.simulation.test_unstored_votes import check_round_stays_missing, is_round_missing
 
 pytestmark = pytest.mark.usefixtures("unrecorded_sums")
 PEER_COUNT = 16

@@ -2,19 +2,19 @@
 
 import pytest
 
-from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.dispersal import CellView
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
+    cut_links,
     get_status,
     list_abort_reasons,
     run_round,
+    start_fleet,
     start_network,
     submit_votes,
 )
-from tests.simulation.test_carry_over import cut_links, start_fleet
 
 
 def start_two_cells(**settings):
@@ -186,7 +186,7 @@ def test_idle_peers_count_the_children_that_miss_a_running_parent():
     assert get_status(simulation, parent).progress.reachable_count == 12
 
 
-def test_vote_is_carried_from_a_holder_that_the_abort_omits_and_one_new_holder_reaches():
+def test_vote_is_recovered_from_holders_that_the_abort_omits_and_that_return_before_the_close():
     simulation, servers, (voter, *_) = start_fleet(12, 3, holders_per_cell=3)
     old_holders = simulation.chain.epoch.layout.get_cell(voter).holders
     others = sorted(set(servers) - set(old_holders))
@@ -195,11 +195,7 @@ def test_vote_is_carried_from_a_holder_that_the_abort_omits_and_one_new_holder_r
     cut = cut_links(simulation, old_holders, others)
     submit_votes(simulation, others)
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
-    epoch = simulation.chain.epoch
-    cell = epoch.layout.get_cell(voter)
-    leader = cell.get_first_leader(epoch.height)
-    *_, searcher = (holder for holder in cell.iterate_holders(voter) if holder != leader)
-    cut.destinations -= PeerSet.from_indices([searcher])
+    simulation.network.remove_cut(cut)
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 

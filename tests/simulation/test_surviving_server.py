@@ -9,8 +9,13 @@ from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.simulation.scenario import build_member
-from tests.simulation.support import FIXED_RATES, run_round, start_network, submit_recovery
-from tests.simulation.test_carry_over import cut_links
+from tests.simulation.support import (
+    FIXED_RATES,
+    cut_links,
+    run_round,
+    start_network,
+    submit_recovery,
+)
 
 SERVERS, PHONE = range(32), 32
 

@@ -9,11 +9,11 @@ from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.labels import LabelStore
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.cell_log import (
     CellClosed,
     CellReply,
@@ -22,18 +22,13 @@ from tallynet.protocol.messages.cell_log import (
 from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
-    CarryReply,
-    CarryRequest,
     CellView,
     DispersalRequest,
-    EvidenceReply,
-    EvidenceRequest,
     LeaseRenewal,
     LeaseRequest,
     ReceiptRequest,
     Receipts,
     RoundStatus,
-    SlotFree,
     StoreFragments,
     Upload,
     UploadRequest,
@@ -51,8 +46,6 @@ from tallynet.protocol.messages.monitoring import (
     AttendanceRequest,
     LogVersionReply,
     LogVersionRequest,
-    SettlementReply,
-    SettlementRequest,
 )
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
@@ -69,13 +62,10 @@ from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, F
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.protocol.roles.holder.aborted_logs import AbortedLogs
-from tallynet.protocol.roles.holder.carry_confirmations import CarryConfirmations
 from tallynet.protocol.roles.holder.holder import Holder
+from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
-from tallynet.protocol.roles.holder.vote_evidence import EvidenceReporter
-from tallynet.protocol.roles.holder.vote_migration import VoteMigration
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
@@ -109,7 +99,6 @@ class Attempt:
         self,
         environment: Environment,
         detector: FailureDetector,
-        tunnels: Tunnels,
         disk: Disk,
         random: Random,
         verifier: ChangeVerifier,
@@ -128,6 +117,7 @@ class Attempt:
         repair: Repair,
         forwarder: FreshnessForwarder,
         listed_vote: ListedVote,
+        inventory: InventoryReporter,
         delivery_seconds: float,
     ) -> None:
         """Other peers may need `delivery_seconds` more for the labels of the last decision."""
@@ -141,6 +131,9 @@ class Attempt:
         self._disk = disk
         self._labels = labels
         self._leases = leases
+        self._inventory = inventory
+        released = ReleasedVotes(history)
+        self._load_layout = history.load_released_layout
         self._repair = repair
         self._heartbeats = heartbeats
         self._finality = finality
@@ -167,7 +160,9 @@ class Attempt:
         self._is_voting_reported = False
 
         cell_acceptor = DurableAcceptor(environment, disk, epoch, freshness, CELL_LOG)
-        self.fleet_acceptor = FleetAcceptor(environment, disk, verifier, epoch, freshness, labels)
+        self.fleet_acceptor = FleetAcceptor(
+            environment, disk, verifier, epoch, freshness, labels, self._load_layout
+        )
         self.relay = Relay(environment, detector, epoch, self.fleet_acceptor, self._build_evidence)
         self._quota = VoteQuota(environment, cell.slice_count, store.fragments)
         self._disperser = Disperser(
@@ -204,19 +199,7 @@ class Attempt:
         self._absent = NO_PEERS  # according to the cell's leader
         self._standby_parents = epoch.layout.list_standby_parents(self._index)
         self._connections = OutboundConnections(environment, detector)
-        self._migration = VoteMigration(
-            environment,
-            detector,
-            tunnels,
-            history,
-            cell,
-            height_states,
-            self._disperser,
-            self.holder,
-        )
-        evidence_reporter = EvidenceReporter(environment, disk, epoch, freshness, height_states)
-        self._reminder = LeaderReminder(environment, detector, disk, epoch, cell, cell_acceptor)
-        self._aborted_logs = AbortedLogs(self._index, disk, history, freshness)
+        self._reminder = LeaderReminder(environment, detector, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
             environment, detector, epoch, router, self.relay.has_proposal
@@ -230,7 +213,6 @@ class Attempt:
         self.cell_leader = CellLeader(
             environment,
             detector,
-            tunnels,
             random,
             cell,
             store,
@@ -252,19 +234,12 @@ class Attempt:
             self.fleet_acceptor,
             self.relay,
             router,
-            PendingChanges(environment, history),
+            history,
+            released,
+            PendingChanges(environment, history, released),
             ReturnedServers(environment, history),
             folds,
             compute_tally_timeout(environment.identity.timing, history),
-        )
-        self._carry_confirmations = CarryConfirmations(
-            environment,
-            detector,
-            history,
-            cell,
-            self._aborted_logs,
-            self.holder,
-            self.cell_leader.find_settled_voters,
         )
         self._log_confirmations = LogConfirmations(
             environment,
@@ -286,7 +261,6 @@ class Attempt:
             LeaseRequest: leases.handle_request,
             LeaseRenewal: leases.handle_renewal,
             Admission: self.voter.handle_admission,
-            SlotFree: self.voter.handle_free_slot,
             Upload: self._handle_upload,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,
             PhoneUpload: self._disperser.handle_phone_upload,
@@ -296,12 +270,6 @@ class Attempt:
             CellView: self._handle_view,
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: self._handle_dispersal_request,
-            CarryRequest: self._migration.handle_request,
-            EvidenceRequest: evidence_reporter.handle_request,
-            EvidenceReply: self._migration.handle_evidence,
-            CarryReply: self.cell_leader.handle_carry_reply,
-            SettlementRequest: self._carry_confirmations.handle_request,
-            SettlementReply: self._carry_confirmations.handle_reply,
             LogVersionRequest: self._log_confirmations.handle_request,
             LogVersionReply: self._log_confirmations.handle_reply,
             CellRequest: self.holder.handle_request,
@@ -339,14 +307,13 @@ class Attempt:
         return is_tallying or self.voter.is_waiting or not self._disperser.is_idle
 
     def find_missing_round(self) -> int | None:
-        """Return the first round that lacks its margin until a new attempt, or the carry-over."""
+        """Return the first round that lacks its margin until a new height, or a recovery."""
         layout = self.epoch.layout
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
         is_holder = self._index in self.cell.rule.members
-        is_carrying = self.cell_leader.is_leading and self.cell_leader.is_carrying
-        is_incomplete = is_holder and (self._repair_time is not None or is_carrying)
-        is_incomplete |= self._carry_confirmations.is_pending or self._log_confirmations.is_pending
+        is_incomplete = is_holder and self._repair_time is not None
+        is_incomplete |= self._log_confirmations.is_pending or self._has_unstored_recovery()
         return self.epoch.round_number if is_incomplete or self._needs_renewal() else None
 
     def describe_disk(self) -> str:
@@ -401,8 +368,6 @@ class Attempt:
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self._probe_successors()
-        self._migration.check_timeouts()
-        self._carry_confirmations.check_timeouts()
         self._log_confirmations.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
@@ -423,9 +388,9 @@ class Attempt:
     def _build_evidence(self) -> HandoverEvidence:
         parents = [] if self.epoch.is_server(self._index) else self._heartbeats.list_parents()
         return self._build_share_evidence() | HandoverEvidence(
+            inventory=self._inventory.get_inventory(),
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self.epoch.layout.absent for peer in parents),
-            is_carrying=self.cell_leader.is_leading and self.cell_leader.is_transferring_votes,
             history_source=self._get_history_source(),
         )
 
@@ -438,17 +403,34 @@ class Attempt:
             taking_over = own if is_fetching_labels else NO_PEERS
             return HandoverEvidence(lacking_labels, taking_over, duplicate_indices=duplicates)
         label_rounds, tally_rounds = self._repair.blocked_rounds
-        is_carrying, has_blocked_votes = self.cell_leader.get_carry_state()
         return HandoverEvidence(
             lacking_labels,
             own if self._repair.is_taking_over else NO_PEERS,
-            NO_PEERS if is_carrying else own,
             merge_ranges((number, number) for number in label_rounds),
             merge_ranges((number, number) for number in tally_rounds),
-            has_blocked_votes,
             duplicates,
-            has_aborted_votes=bool(self._aborted_logs.read_voters()),
-            lacking_logs=own if self._aborted_logs.is_incomplete else NO_PEERS,
+            lacking_logs=own if self._has_lost_released_log() else NO_PEERS,
+        )
+
+    def _has_lost_released_log(self) -> bool:
+        return any(
+            self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
+            and self._load_layout(height).is_holder(self._index)
+            for height in self.epoch.ledger.released
+        )
+
+    def _has_unstored_recovery(self) -> bool:
+        """Return whether an acknowledged vote of a released cell may be in no stored sum."""
+        if not (self.epoch.ledger.released and self.epoch.is_server(self._index)):
+            return False
+        proposers = self.epoch.layout.iterate_proposers(self.epoch.height)
+        return (
+            self.epoch.ledger.has_recovered_batch
+            or any(vote.log_ballot for vote in self._inventory.get_inventory())
+            or (
+                self._detector.find_unsuspected(proposers) == self._index
+                and self._proposer.lacks_inventory
+            )
         )
 
     def _needs_renewal(self) -> bool:

@@ -135,10 +135,6 @@ class Sender:
         cell = self._layout.get_cell(self._authorizer.index)
         return cell is not None and self.index in cell.rule.members
 
-    def is_holder_of_named_voter(self, message: dispersal.EvidenceRequest) -> bool:
-        cell = self._layout.get_cell(message.voter)
-        return cell is not None and self.index in cell.rule.members
-
     def is_cell_leader(self, message: Message) -> bool:
         """An outbound-only voter leads only itself: it reports that it reaches no holder."""
         return self.is_cell_voter(message) and self.is_server(message)
@@ -265,8 +261,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     monitoring.ShareRequest: Sender.is_server,
     monitoring.ShareReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
-    monitoring.SettlementRequest: Sender.is_server,
-    monitoring.SettlementReply: Sender.is_server,
     monitoring.LogVersionRequest: Sender.is_cell_holder,
     monitoring.LogVersionReply: Sender.is_cell_holder,
     history.FreshnessReply: Sender.is_server_or_cell_voter,
@@ -279,20 +273,12 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
     dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,
     dispersal.Receipts: Sender.is_cell_holder,
-    dispersal.CarryReply: Sender.is_cell_holder,
     cell_log.CellReply: Sender.is_cell_holder,
     cell_log.CellLogRequest: Sender.is_cell_holder,
     cell_log.CellLogReply: Sender.is_cell_holder,
-    dispersal.EvidenceRequest: Sender.is_holder_of_named_voter,
-    dispersal.EvidenceReply: Sender.is_server,
-    links.TunnelFrame: Sender.is_registered,  # any peer forwards; the content has its own rule
-    links.RouteRequest: Sender.is_registered,
-    links.RouteReply: Sender.is_registered,
     dispersal.Admission: Sender.is_cell_leader,
-    dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,
     dispersal.CellView: Sender.is_cell_leader,
-    dispersal.CarryRequest: Sender.is_cell_leader,
     cell_log.CellRequest: Sender.is_cell_leader,
     cell_log.CellClosed: Sender.is_cell_leader,
     # The vote of a phone, and the certificates for phones.

@@ -34,8 +34,6 @@ from tallynet.protocol.environment.environment import Environment, Identity
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.outbox import PeerOutbox
 from tallynet.protocol.environment.timing import Timing
-from tallynet.protocol.environment.tunnel_cipher import TunnelCipher
-from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
     Effects,
@@ -57,7 +55,7 @@ from tallynet.protocol.messages.history import (
     LabelsRequest,
     RecoveryNotice,
 )
-from tallynet.protocol.messages.links import Ping, Pong, RouteReply, RouteRequest, TunnelFrame
+from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
@@ -74,6 +72,7 @@ from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.gateway.gateway import IGNORING_HANDLERS, Gateway
+from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
 from tallynet.protocol.roles.maintenance.catch_up import CatchUp
 from tallynet.protocol.roles.maintenance.contacts import ContactSearch
 from tallynet.protocol.roles.maintenance.heartbeats import Heartbeats
@@ -114,13 +113,11 @@ class Peer:
         contacts: Sequence[int] = (),
         origin: DiskOrigin = DiskOrigin.UNVERIFIED,
         *,
-        compute_shared_secret: Callable[[bytes], bytes],
         has_acceptor_certificate: Callable[[int], bool] = lambda _: False,
         gateway_key: SigningKey | None = None,
     ) -> None:
         """`seed` must differ for each process start. `now` is in seconds, on a monotonic clock.
 
-        `compute_shared_secret` is the key agreement of this peer's private key with a public key.
         `has_acceptor_certificate` tells whether a sender has shown one that is not intermittent.
         With `gateway_key`, the peer serves phones, and signs for them while the list has that key.
         """
@@ -151,14 +148,6 @@ class Peer:
 
         detector = FailureDetector(environment, get_height, is_server, estimate_queue_seconds)
         self._detector = detector
-        self._tunnels = Tunnels(
-            environment,
-            detector,
-            TunnelCipher(compute_shared_secret),
-            get_height,
-            lambda: history.epoch.registry,
-            self.tag_message,
-        )
         self._verifier = verifier = ChangeVerifier(environment, get_height, lambda: history.keyring)
         self._freshness = Freshness(environment, disk, get_height, origin)
         discard_mixed_rows(disk, history)
@@ -178,7 +167,6 @@ class Peer:
         self._height_states = HeightStates(
             environment,
             detector,
-            self._tunnels,
             disk,
             random,
             history,
@@ -249,9 +237,6 @@ class Peer:
             **(self.gateway.handlers if self.gateway else IGNORING_HANDLERS),
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
-            TunnelFrame: self._handle_tunnel_frame,
-            RouteRequest: self._tunnels.discovery.handle_request,
-            RouteReply: self._tunnels.discovery.handle_reply,
             Heartbeat: self._handle_heartbeat,
             HeartbeatReply: self._handle_heartbeat_reply,
             Decided: self._handle_decided,
@@ -280,6 +265,7 @@ class Peer:
             self._height_states.handle_message,
             self._get_attempt_handlers,
         )
+        self._inventory = InventoryReporter(disk, random, history)
         self._listed_vote = ListedVote(
             environment, disk, history, self._height_states, self._freshness
         )
@@ -338,7 +324,6 @@ class Peer:
         self._clock.advance_time(now)
         self._detector.delays.add_sample(peer, seconds, has_loss)
         if is_inbound:
-            self._tunnels.handle_transfer_delay(peer, seconds)
             self.handle_activity(peer, now)
 
     def handle_reconnection(self, peer: int, now: float) -> None:
@@ -365,7 +350,6 @@ class Peer:
             return
         self._apply_chosen_proposal()
         self._detector.check_timeouts()
-        self._tunnels.discovery.check_timeouts(self._heartbeats.list_neighbors)
         self._conflicts.check_timeouts()
         self._verifier.check_timeouts()
         is_voting = self._attempt is not None and self._attempt.voter.is_waiting
@@ -421,10 +405,7 @@ class Peer:
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
-        effects.messages = [
-            self._tunnels.route_message(peer, self.tag_message(item))
-            for peer, item in effects.messages
-        ]
+        effects.messages = [(peer, self.tag_message(item)) for peer, item in effects.messages]
         return effects
 
     def call_after_sync(self, callback: Callable[[], None]) -> None:
@@ -514,11 +495,6 @@ class Peer:
             self._detector.end_round_trip(sender)
         else:
             self._meter.handle_reply(sender, pong.request_id)
-
-    def _handle_tunnel_frame(self, sender: int, frame: TunnelFrame) -> None:
-        message = self._tunnels.receive_frame(sender, frame)
-        if message is not None and self._conflicts.check_message(frame.source, message):
-            self._dispatcher.dispatch_stored_message(frame.source, message)
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         is_voting = self._attempt is not None and self._attempt.is_voting
@@ -615,6 +591,8 @@ class Peer:
         stored_rounds = {stored.round_number for item in decisions for stored in item.stored}
         rounds = stored_rounds.union(item.round_number for item in decisions)
         erase_unneeded_votes(self._disk, history, sorted(rounds))
+        if ended is not None:
+            self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
         self._freshness.handle_decisions(decisions)
         self._finality.handle_new_height(was_ready)
         if self._retained_label_count is not None:
@@ -625,7 +603,6 @@ class Peer:
             self._disk.request_sync()
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._detector.handle_new_height()
-        self._tunnels.handle_new_height()
         self._blobs.gate.handle_decision()
         self._folds.handle_new_height()
         self._heartbeats.handle_new_height()
@@ -669,7 +646,6 @@ class Peer:
         return kind(
             self._environment,
             self._detector,
-            self._tunnels,
             self._disk,
             self._random,
             self._verifier,
@@ -688,5 +664,6 @@ class Peer:
             self._repair,
             self._forwarder,
             self._listed_vote,
+            self._inventory,
             delivery_seconds,
         )

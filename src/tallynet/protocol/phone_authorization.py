@@ -108,9 +108,6 @@ PHONE_RULES: dict[type[Message], Callable[[Phone, Any], bool]] = {
     tallying.ClosedSetReply: Phone.supplies_own_vote_id,
     tallying.FragmentsReply: Phone.supplies_own_vote,
     membership.ChangeRequest: Phone.submits_signed_orders,
-    links.TunnelFrame: Phone.may_use_any_field,
-    links.RouteRequest: Phone.may_use_any_field,
-    links.RouteReply: Phone.may_use_any_field,
     # Decisions, which `Sender.is_history_source` takes only during the operator's recovery.
     history.HistoryPage: Phone.may_use_any_field,
     history.Decided: Phone.may_use_any_field,

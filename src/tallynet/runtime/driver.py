@@ -29,7 +29,6 @@ from tallynet.runtime.database import DatabaseDamagedError, StorageUnavailableEr
 from tallynet.runtime.directory import PeerDirectory
 from tallynet.runtime.guarded_requests import GuardedRequests
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion, WireError
-from tallynet.runtime.keys import compute_shared_secret
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
@@ -72,7 +71,6 @@ class Driver(PeerDriver):
             retained_label_count=directory.config.retained_label_rounds,
             contacts=[contact.index for contact in directory.contacts],
             origin=storage.origin,
-            compute_shared_secret=partial(compute_shared_secret, directory.private_key),
             has_acceptor_certificate=lambda index: index in authenticator.certified_acceptors,
             gateway_key=derive_signing_key(directory.private_key) if directory.gateway else None,
         )

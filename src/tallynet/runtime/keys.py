@@ -3,11 +3,10 @@
 Every key is 32 raw bytes.
 """
 
-import secrets
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 
 class KeyPair(NamedTuple):
@@ -22,15 +21,6 @@ def generate_peer_key() -> KeyPair:
 
 def derive_peer_public_key(private_key: bytes) -> bytes:
     return X25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
-
-
-def compute_shared_secret(private_key: bytes, public_key: bytes) -> bytes:
-    """An invalid `public_key`, which no running peer can have, gives a random secret."""
-    key = X25519PrivateKey.from_private_bytes(private_key)
-    try:
-        return key.exchange(X25519PublicKey.from_public_bytes(public_key))
-    except ValueError:
-        return secrets.token_bytes(32)
 
 
 def generate_operator_key() -> KeyPair:

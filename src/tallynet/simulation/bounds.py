@@ -14,6 +14,8 @@ from tallynet.simulation.scenario import DiskModel
 from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.storage import Storage
 
+_KEEPER_COUNT = 32
+
 
 class FaultBounds:
     """Tracks, for each consensus instance, the members that have lost their state for it."""
@@ -63,7 +65,7 @@ class FaultBounds:
         chain, acceptors = self._chain, self._chain.get_acceptors(height)
         if not (chain.is_sufficient(peers, height) and chain.is_decision_quorum(peers, height)):
             return False
-        if not self._can_announce(peers, height):
+        if not (self._can_announce(peers, height) and self._can_store_sum(peers, height)):
             return False
         peers &= acceptors
         with_disk = [peer for peer in peers if not self._is_wiped(peer, height)]
@@ -74,6 +76,13 @@ class FaultBounds:
             len(with_disk) >= (len(acceptors) + 1) // 2 + margin
             and any(self._simulation.nodes[peer].member.is_dialable for peer in peers)
         )
+
+    def _can_store_sum(self, peers: PeerSet, height: int) -> bool:
+        """Recovered votes count only once a majority of the servers has stored their sum."""
+        epoch = self._chain.get_epoch(height)
+        servers = epoch.registry.servers - epoch.layout.leaving or epoch.registry.servers
+        has_majority = 2 * len(peers & servers) > min(len(servers), _KEEPER_COUNT)
+        return has_majority or not epoch.ledger.has_recovered_batch
 
     def _can_announce(self, peers: PeerSet, height: int) -> bool:
         """A chosen decision that removes acceptors also needs a quorum of the others."""

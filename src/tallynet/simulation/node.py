@@ -151,7 +151,6 @@ class Process(PeerDriver):
                 scenario.timing,
                 contacts=list(self._contacts),
                 origin=self.origin,
-                compute_shared_secret=lambda _: bytes(32),  # simulated peers have no keys
                 has_acceptor_certificate=environment.certified_acceptors.__contains__,
                 gateway_key=derive_simulated_key(self.index) if is_gateway else None,
             )

@@ -8,7 +8,6 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
-from tallynet.simulation.carry_over import CarryOverChecker
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
@@ -22,7 +21,7 @@ from tallynet.simulation.simulation import Simulation
 from tallynet.simulation.traffic import Traffic
 from tallynet.simulation.violation import ViolationError
 
-# Virtual seconds. A round may need an abort, a carry-over (60 s) and a straggler timeout (30 s).
+# Virtual seconds. A round may need an abort, a recovery of votes and a straggler timeout (30 s).
 ROUND_TIMEOUT_SECONDS = 150.0
 FAULT_FREE_ROUND_SECONDS = 30.0
 PARTIAL_LINK_ROUND_SECONDS = 4 * ROUND_TIMEOUT_SECONDS  # each abort may find only one bad cell
@@ -47,7 +46,6 @@ class Phases:
         # asleep, and the round may wait for its participation target.
         self._sleep_seconds = 4 * self._scenario.sleep.day_seconds
         self._core = NO_PEERS
-        CarryOverChecker(simulation)
 
     def run_scenario(self) -> None:
         simulation = self._simulation

@@ -9,7 +9,7 @@ import numpy as np
 from tallynet.protocol.genesis import Settings
 from tallynet.protocol.interface import Key, RoundRecord, Table, VoteResult, VoteState
 from tallynet.protocol.records.cell_log import Admissions, VoteId, get_vote_id
-from tallynet.protocol.records.decision import Abort, Decision, Final
+from tallynet.protocol.records.decision import Abort, Checkpoint, Decision, Final
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.simulation import reference
 from tallynet.simulation.chain import Chain
@@ -31,6 +31,7 @@ class _Submission:
     acknowledged_attempts: set[int] = field(default_factory=set)
     acknowledged_disk_loss_count: int | None = None  # of the node, at the last acknowledgement
     is_refused: bool = False  # whether its last answer was `already_voted`
+    refusal_height: int = 0  # of the process that gave that answer
 
 
 @dataclass
@@ -86,6 +87,9 @@ class PromiseChecker:
             raise ViolationError("refusal", detail)
         elif result.state is VoteState.ALREADY_VOTED and key in self._submissions[round_number]:
             self._submissions[round_number][key].is_refused = True
+            self._submissions[round_number][key].refusal_height = self._chain.observe_process(
+                process
+            )
 
     def record_phone_vote(self, round_number: int, voter: int, vote: Vote) -> None:
         """A phone has sent `vote` to a gateway, so the round may count it."""
@@ -222,7 +226,7 @@ class PromiseChecker:
                 f"round {round_number} counts {unknown}, which no request submitted with effect"
             )
             raise ViolationError("acknowledgement", detail)
-        if refused := sorted(vote for vote in counted.items() if submissions[vote].is_refused):
+        if refused := sorted(vote for vote in counted.items() if self._is_refused(vote, decision)):
             raise ViolationError("refusal", f"round {round_number} counts the refused {refused}")
         rows = reference.count_rows([self._vectors[vote] for vote in counted.items()])
         self._vectors.clear()
@@ -233,6 +237,19 @@ class PromiseChecker:
         self.rounds[round_number] = FinalRound(decision, counted, batches, rows, labels)
         for peer, vote_id in submissions:
             self._check_acknowledged_vote(round_number, peer, vote_id)
+
+    def _is_refused(self, vote: tuple[int, VoteId], final: Decision) -> bool:
+        """A refusal binds its attempt. Whatever a released cell has stored can be recovered."""
+        submission = self._submissions[final.round_number][vote]
+        if not submission.is_refused:
+            return False
+        heights = self._chain.list_attempt_heights(final.round_number, final.attempt)
+        outcomes = (
+            d.outcome for d in self._chain.decisions if d.round_number == final.round_number
+        )
+        batches = (b for item in outcomes if isinstance(item, Checkpoint) for b in item.recovered)
+        is_recovered = any(vote in batch.vote_ids.items() for batch in batches)
+        return submission.refusal_height in heights and not is_recovered
 
     def _check_first_record(self, record: RoundRecord, final_round: FinalRound) -> None:
         decision, radix = final_round.decision, record.tally_digest_radix or 0

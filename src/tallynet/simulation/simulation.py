@@ -122,13 +122,15 @@ class Simulation:
         """Have `peer` report a lost vote until the attempt ends, as if its searches had failed."""
         position = (self.chain.epoch.round_number, self.chain.epoch.attempt)
 
+        silent_sources = PeerSet.from_indices([len(self.nodes) + 1_000])  # no poll reaches it
+
         def send_report() -> None:
             epoch, process = self.chain.epoch, self.nodes[peer].process
             if (epoch.round_number, epoch.attempt) != position:
                 return
             cell = epoch.layout.get_cell(peer)
             if process is not None and process.is_active and cell is not None:
-                report = InputLost(epoch.height, 0, cell.index, peer)
+                report = InputLost(epoch.height, 0, cell.index, peer, silent_sources)
                 if self.chain.observe_process(process) == epoch.height:
                     process.call_peer(
                         process.peer.handle_message, peer, process.peer.tag_message(report)

@@ -35,12 +35,12 @@ class Custody:
 
     @property
     def is_listed(self) -> bool:
-        """Whether the ledger of the round, which may be open, has the height's closed sets."""
+        """Whether the ledger of the round, which may be open, has a batch of this height."""
         epoch = self._epoch
         if epoch.height == self._history.height:
             return False
-        history, number = self._history, epoch.round_number
-        heights = history.list_batch_heights(number) + history.list_summed_heights(number)
+        ledger = self._history.get_ledger(epoch.round_number)
+        heights = (batch.height for batch in (*ledger.batches, *ledger.summed_batches))
         return self.is_final or epoch.height in heights
 
     def read_batch(self) -> Batch | None:
@@ -59,13 +59,7 @@ class Custody:
         """Return whether `peer` may have the fragments of `voter`, and so its whole vote."""
         if (cell := self._epoch.layout.get_cell(voter)) is None:
             return False
-        if peer in cell.rule.members or peer in self.iterate_successors(cell):
-            return True
-        # The holders of the open attempt carry over the votes of its aborted ones.
-        current = self._history.epoch
-        new_cell = current.layout.get_cell(voter)
-        is_open = self._epoch.height in current.aborted_heights
-        return is_open and new_cell is not None and peer in new_cell.rule.members
+        return peer in cell.rule.members or peer in self.iterate_successors(cell)
 
     def get_stored_fragments(self, cell: Cell) -> Mapping[int, int]:
         """Return the peer that must store each fragment index of `cell`, which is listed."""

@@ -14,9 +14,9 @@ from tallynet.protocol.environment.disk_record import MAX_NAMED_ACCEPTOR_COUNT
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Removal, Settings
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.placement.aborted_layout import AbortedLayout
 from tallynet.protocol.placement.layout import Layout, build_layout
 from tallynet.protocol.placement.placement import build_placement
+from tallynet.protocol.placement.released_layout import ReleasedLayout
 from tallynet.protocol.placement.task_graph import TaskGraph, build_task_graph
 from tallynet.protocol.records.batch import Batch, Sum
 from tallynet.protocol.records.decision import (
@@ -130,7 +130,7 @@ class History:
         self._membership_heights = array("q")  # of the decisions that change the registry
         self._reset_heights: dict[int, list[int]] = {}  # the values of `reset_height`, by round
         self._removal_heights: dict[int, int] = {}  # by removed peer
-        self._aborted_layouts: dict[int, AbortedLayout] = {}  # by height, in the open round
+        self._released_layouts: dict[int, ReleasedLayout] = {}  # by height, in the open round
         self._reachability = RecentReachability(absence_seconds)
         self._registry = build_registry(genesis)
         self._applied_count = 0  # of `_membership_heights`, in `_registry`
@@ -257,17 +257,17 @@ class History:
         disk.truncate_table(Table.BLOB, first_round)
         for table in (Table.FRAGMENT, Table.CLOSED_SET):
             disk.truncate_table(table, self.list_heights(first_round).start)
-        # The logs of aborted attempts are kept to tell which of two vectors to carry over.
+        # The logs of aborted attempts are kept to tell which of two vectors to recover.
         disk.truncate_table(Table.ACCEPTOR, self.list_heights(self.epoch.round_number).start)
 
     def load_epoch(self, height: int) -> Epoch:
         return self.epoch if height == self.height else self.build_epoch(height)
 
-    def load_aborted_layout(self, height: int) -> AbortedLayout:
-        """`height` is one of `epoch.aborted_heights`. The result is cached until the round ends."""
-        if height not in self._aborted_layouts:
-            self._aborted_layouts[height] = AbortedLayout(self.build_epoch(height).layout)
-        return self._aborted_layouts[height]
+    def load_released_layout(self, height: int) -> ReleasedLayout:
+        """`height` is of the open round. The result is cached until the round ends."""
+        if height not in self._released_layouts:
+            self._released_layouts[height] = ReleasedLayout(self.build_epoch(height).layout)
+        return self._released_layouts[height]
 
     def build_epoch(self, height: int) -> Epoch:
         settings, registry = self._genesis.settings, self.build_registry(height)
@@ -342,7 +342,7 @@ class History:
         self._last_hash = decision.compute_hash()
         if isinstance(decision.outcome, Final):
             self.last_final_round += 1
-            self._aborted_layouts.clear()
+            self._released_layouts.clear()
             self.needs_confirmations = decision.needs_confirmations
         if isinstance(decision.outcome, Abort | Checkpoint):
             self._continued_rounds.append(decision.round_number)

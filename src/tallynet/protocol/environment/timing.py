@@ -62,8 +62,8 @@ class Timing:
     bootstrap_timeout_seconds: float = 10.0
     # The limit for a tally that reports no lost vote and still does not finish.
     tally_timeout_seconds: float = 300.0
-    # The limit for which a cell delays its Close to carry votes over from an aborted attempt.
-    carry_timeout_seconds: float = 60.0
+    # A height lasts at least this long before its number of votes causes a checkpoint.
+    min_height_seconds: float = 30.0
     # How long a round below its quorum delays a membership change.
     membership_delay_seconds: float = 60.0
     # How long the stored sum of a final round waits for a decision before it causes a checkpoint.
@@ -167,11 +167,6 @@ class Timing:
         return self.ping_timeout_seconds / 2
 
     @property
-    def resubmission_timeout_seconds(self) -> float:
-        """After an abort, a running voter needs a new connection, and sends its vote first."""
-        return 2 * self.ping_timeout_seconds
-
-    @property
     def transfer_timeout_seconds(self) -> float:
         """How long an upload, fragments, a task output or a proposal's next chunk may take."""
         return self.ping_timeout_seconds
@@ -230,21 +225,6 @@ class Timing:
     def delegate_timeout_seconds(self) -> float:
         """A voter leaves a reachable delegate whose fragments have not arrived in this time."""
         return 4 * self.takeover_delay_seconds
-
-    @property
-    def tunnel_timeout_seconds(self) -> float:
-        """The longest that an answer may queue at a forwarder behind the votes of other tunnels."""
-        return 3 * self.carry_timeout_seconds
-
-    @property
-    def discovery_delay_seconds(self) -> float:
-        """How long pings through single forwarders are unanswered before a flood follows."""
-        return self.ping_interval_seconds / 2
-
-    @property
-    def max_discovery_interval_seconds(self) -> float:
-        """The longest time between two floods for a silent holder while its cell is open."""
-        return 10 * self.carry_timeout_seconds
 
     @property
     def renewal_backoff_seconds(self) -> float:

@@ -4,9 +4,8 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
-from tallynet.consensus.messages import Ballot, Natural
-from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
-from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import PeerIndex, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.cell_log import NewVoteId, VoteId
 from tallynet.protocol.records.progress import Progress, UnixTime
@@ -30,8 +29,6 @@ class AdmitRequest(AttemptMessage, tag=11):
 
     vote_id: NewVoteId | None
     uplink_kbps: Natural = 0
-    # The sender may have forgotten another vector, so it uploads this one only after `SlotFree`.
-    is_slot_unknown: bool = False
     quorum_time: UnixTime | None = None  # set if it is earlier than the leader has announced
     vote_bytes: Natural = 0  # of the upload that follows
 
@@ -49,18 +46,12 @@ class LeaseRenewal(AttemptMessage, tag=35):
     interval_seconds: Natural
 
 
-class SlotFree(AttemptMessage, tag=62):
-    """The cell has no admitted vector of the receiver, and none to carry over."""
-
-
 class Admission(AttemptMessage, tag=12):
     """The receiver's committed vote; None if the cell has closed without one."""
 
     vote_id: VoteId | None
     # The sender reaches an earlier leader, so it leads only while voters keep asking it.
     is_backup: bool = False
-    # So many holders know the vote that no abort can carry over another vector of the receiver.
-    is_exclusive: bool = False
 
 
 class Upload(AttemptMessage, tag=13):
@@ -117,34 +108,3 @@ class DispersalRequest(AttemptMessage, tag=17):
     vote_id: VoteId
     placements: FragmentHolders
     unreachable: PeerSet
-
-
-class CarryRequest(AttemptMessage, tag=18):
-    voter: PeerIndex
-    unreachable: PeerSet  # the old holders whose answers the search can do without
-
-
-class CarryReply(AttemptMessage, tag=19):
-    """Without `vote_id`, it proves that there is no vote only if `silent_sources` is empty."""
-
-    voter: PeerIndex
-    vote_id: VoteId | None
-    silent_sources: PeerSet = NO_PEERS
-
-
-class VoteEvidence(NamedTuple):
-    """What one holder of an aborted attempt has of one voter."""
-
-    status: AcceptorStatus
-    log_version: tuple[Ballot, Natural]
-    admitted_id: VoteId | None  # in its copy of the cell's log
-    stored_ids: list[VoteId]  # of the vectors of which it has fragments
-
-
-class EvidenceRequest(AttemptMessage, tag=63):
-    voter: PeerIndex
-
-
-class EvidenceReply(AttemptMessage, tag=64):
-    voter: PeerIndex
-    evidence: dict[Natural, VoteEvidence]  # by aborted height

@@ -49,18 +49,6 @@ class ShareReply(Message, tag=95):
     confirmed_rounds: dict[PeerIndex, Natural]  # `last_stored_round` of other servers
 
 
-class SettlementRequest(AttemptMessage, tag=96):
-    voters: PeerSet  # with a vote in a log of an aborted attempt
-
-
-class SettlementReply(AttemptMessage, tag=97):
-    """About the votes of the aborted attempts; see carry_confirmations.py."""
-
-    unsettled_voters: PeerSet  # of the sender's logs
-    settled_voters: PeerSet  # of the request
-    is_confirmed: bool  # the old cells that the sender monitors have no unsettled vote
-
-
 class LogVersionRequest(AttemptMessage, tag=98):
     """About the cell's log and fragments of the open attempt; see log_confirmations.py."""
 

@@ -23,7 +23,7 @@ class CellReport(AttemptMessage, tag=23):
     admitted: PeerSet = NO_PEERS
     unreachable: PeerSet = NO_PEERS
     returned: PeerSet = NO_PEERS  # other voters that were unreachable a moment ago
-    # Those that wait for a voter that may be reachable, or for a vote that is being carried over.
+    # Those that wait for a voter that may be reachable.
     waiting_cells: PeerSet = NO_PEERS
     blocked_cells: PeerSet = NO_PEERS  # too few holders are reachable to commit
     closed_set_checksums: dict[Natural, Natural] = field(default_factory=dict)  # by closed cell

@@ -31,7 +31,7 @@ def lacks_margin(layout: Layout, server: int) -> bool:
 
 
 def has_most_holders(layout: Layout, peers: PeerSet) -> bool:
-    """Otherwise a layout of `peers` may be unable to carry the votes of `layout` over."""
+    """Otherwise a layout of `peers` may be unable to reach the votes of `layout`."""
     return 2 * len(layout.repairers & peers) > len(layout.repairers)
 
 

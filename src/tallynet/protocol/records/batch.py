@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 
 from tallynet.consensus.messages import Natural
-from tallynet.consensus.peer_set import PeerIndex, PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
 from tallynet.protocol.records.cell_log import (
     Admissions,
     combine_checksums,
@@ -44,6 +44,7 @@ class Release(Struct, frozen=True, array_like=True):
     height: Natural
     cells: PeerSet
     voters: PeerSet  # those of `cells` that the ledger's batches of `height` have listed
+    abandoned: PeerSet = NO_PEERS  # their fragments are corrupt, so no decision recovers them
 
 
 class Sum(Struct, frozen=True, array_like=True):

@@ -95,14 +95,6 @@ def compute_entry_hash(encoded_entry: bytes) -> bytes:
     return hashlib.sha256(encoded_entry).digest()[:16]
 
 
-def count_exclusive_holders(holder_count: int) -> int:
-    """Return how many holders must know an admitted vote to exclude its voter's other vectors.
-
-    A vector that no log admits is carried over only if more than the rest store it alone.
-    """
-    return holder_count - holder_count // 3
-
-
 def get_vote_id(vote_digest: bytes) -> NewVoteId:
     """Return the id of a new vote. Compare a stored id with `is_id_of_vote`."""
     return vote_digest[:VOTE_ID_BYTES]

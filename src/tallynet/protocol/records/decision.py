@@ -58,7 +58,6 @@ class Abort(Struct, frozen=True, array_like=True, tag=2):
     reason: str  # for display; the protocol reads only `cause`
     cause: AbortCause = AbortCause.UNSPECIFIED
     batch: Batch | None = None  # the cells of this height that it keeps; None releases them all
-    recovered: tuple[Batch, ...] = ()
     released: tuple[Release, ...] = ()
     drops_sum: bool = False
 

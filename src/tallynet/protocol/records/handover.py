@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tallynet.consensus.messages import Natural
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.records.inventory import Inventory, merge_inventories
 
 MAX_RANGE_COUNT = 16
 
@@ -40,18 +41,17 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
 
     lacking_labels: PeerSet = NO_PEERS  # they miss the labels of a final round
     taking_over: PeerSet = NO_PEERS  # they miss a part of their share
-    settled_leaders: PeerSet = NO_PEERS  # their cells have every vote of the aborted attempts
     # What a responder cannot copy while some peer is silent.
     blocked_labels: RoundRanges = ()
     blocked_tallies: RoundRanges = ()
-    has_blocked_votes: bool = False  # of the open round
     duplicate_indices: PeerSet = NO_PEERS  # a responder has refused a second key for each
     has_confirmations: bool = False  # `Finality.has_majority` of any responder
-    has_aborted_votes: bool = False  # in a responder's log of an aborted attempt of the open round
-    lacking_logs: PeerSet = NO_PEERS  # they have lost such a log with their disks
+    inventory: Inventory = ()
+    lacking_logs: PeerSet = (
+        NO_PEERS  # they have lost the disk with which they held a released height
+    )
     # An outbound-only responder reaches a parent that has a role in the layout.
     has_present_parent: bool = False
-    is_carrying: bool = False  # `CellLeader.is_transferring_votes` of any responder
     history_source: Natural | None = None  # a responder is fetching later decisions from it
     lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
 
@@ -61,16 +61,13 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
         return HandoverEvidence(
             self.lacking_labels | other.lacking_labels,
             self.taking_over | other.taking_over,
-            self.settled_leaders | other.settled_leaders,
             merge_ranges(self.blocked_labels + other.blocked_labels),
             merge_ranges(self.blocked_tallies + other.blocked_tallies),
-            self.has_blocked_votes or other.has_blocked_votes,
             self.duplicate_indices | other.duplicate_indices,
             self.has_confirmations or other.has_confirmations,
-            self.has_aborted_votes or other.has_aborted_votes,
+            merge_inventories(self.inventory, other.inventory),
             self.lacking_logs | other.lacking_logs,
             self.has_present_parent or other.has_present_parent,
-            self.is_carrying or other.is_carrying,
             other.history_source if self.history_source is None else self.history_source,
             self.lacking_reference | other.lacking_reference,
         )
@@ -80,7 +77,6 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self,
             lacking_labels=convert_set(self.lacking_labels),
             taking_over=convert_set(self.taking_over),
-            settled_leaders=convert_set(self.settled_leaders),
             lacking_logs=convert_set(self.lacking_logs),
             lacking_reference=convert_set(self.lacking_reference),
         )

@@ -8,6 +8,7 @@ Decisions of formats 1 to 6 need no conversion: a `Final` is one batch without a
 `Abort` releases all of its cells. See journal/decisions/ledger.md.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import reduce
@@ -31,6 +32,7 @@ class Ledger:
     batches: tuple[Batch, ...] = ()  # those that are not in `sum`, oldest first; none is empty
     summed_batches: tuple[Batch, ...] = ()  # their votes are erased, and their vote ids stay
     released: Mapping[int, PeerSet] = field(default_factory=dict)  # cells by height, until `Final`
+    abandoned: Mapping[int, PeerSet] = field(default_factory=dict)  # voters by released height
 
     @property
     def summed_batch_count(self) -> int:
@@ -50,6 +52,15 @@ class Ledger:
         """The decided heights whose votes must not be deleted."""
         return {batch.height for batch in self.batches}.union(self.released)
 
+    @property
+    def has_recovered_batch(self) -> bool:
+        """Such a batch may have a single copy, so no `Final` is valid until a sum has it."""
+        return any(batch.is_recovered for batch in self.batches)
+
+    def find_batch_voters(self, height: int) -> PeerSet:
+        voters = (batch.voters for batch in self.batches if batch.height == height)
+        return reduce(PeerSet.__or__, voters, NO_PEERS)
+
     def can_record(self, stored: Sum) -> bool:
         """Return whether `stored` extends the sum. An abort renumbers the batches, and voids it."""
         added_count = stored.batch_count - self.summed_batch_count
@@ -63,9 +74,7 @@ def compute_ledger(round_number: int, decisions: Iterable[Decision]) -> Ledger:
 
 def apply_decision(ledger: Ledger, decision: Decision) -> Ledger:
     """A decision first records its sums, then releases cells, and then adds its batches."""
-    for stored in decision.stored:
-        if stored.round_number == ledger.round_number:
-            ledger = record_sum(ledger, stored)
+    ledger = record_sums(ledger, decision.stored)
     if decision.round_number != ledger.round_number:
         return ledger
     outcome = decision.outcome
@@ -81,9 +90,9 @@ def apply_decision(ledger: Ledger, decision: Decision) -> Ledger:
 
 def list_batches(outcome: Outcome) -> tuple[Batch, ...]:
     """Return those that a `Checkpoint` or an `Abort` adds."""
-    if not isinstance(outcome, Abort | Checkpoint):
-        return ()
-    return outcome.recovered if outcome.batch is None else (outcome.batch, *outcome.recovered)
+    if isinstance(outcome, Checkpoint):
+        return (outcome.batch, *outcome.recovered)
+    return (outcome.batch,) if isinstance(outcome, Abort) and outcome.batch is not None else ()
 
 
 def build_own_batch(ledger: Ledger, decision: Decision) -> Batch | None:
@@ -95,15 +104,21 @@ def build_own_batch(ledger: Ledger, decision: Decision) -> Batch | None:
 
 def release_batches(ledger: Ledger) -> tuple[Release, ...]:
     """Return the releases by which an `Abort` unlists every batch."""
-    return tuple(
-        Release(batch.height, PeerSet.from_indices(batch.closed_set_checksums), batch.voters)
-        for batch in ledger.batches
-    )
+    cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height, which can have several batches
+    for batch in ledger.batches:
+        cells[batch.height] |= PeerSet.from_indices(batch.closed_set_checksums)
+    return tuple(Release(h, cells[h], ledger.find_batch_voters(h)) for h in sorted(cells))
 
 
 def build_final_batch(ledger: Ledger, height: int, final: Final) -> Batch:
     checksums = dict(enumerate(final.closed_set_checksums))
     return Batch(height, final.participants - ledger.voters, checksums)
+
+
+def record_sums(ledger: Ledger, sums: Iterable[Sum]) -> Ledger:
+    """Skip those of other rounds."""
+    own_sums = (stored for stored in sums if stored.round_number == ledger.round_number)
+    return reduce(record_sum, own_sums, ledger)
 
 
 def record_sum(ledger: Ledger, stored: Sum) -> Ledger:
@@ -129,13 +144,16 @@ def add_batches(ledger: Ledger, batches: Iterable[Batch]) -> Ledger:
 
 def release_votes(ledger: Ledger, height: int, abort: Abort) -> Ledger:
     """Return the ledger of the next attempt, without the batches that `abort` adds."""
-    batches, released = ledger.batches, dict(ledger.released)
+    batches, released, abandoned = ledger.batches, dict(ledger.released), dict(ledger.abandoned)
     for release in abort.released:
         batches = tuple(_remove_cells(batch, release) for batch in batches)
         released[release.height] = released.get(release.height, NO_PEERS) | release.cells
+        abandoned[release.height] = abandoned.get(release.height, NO_PEERS) | release.abandoned
     if abort.batch is None:
         released[height] = ALL_CELLS
-    emptied = Ledger(ledger.round_number, ledger.attempt + 1, released=released)
+    emptied = Ledger(
+        ledger.round_number, ledger.attempt + 1, released=released, abandoned=abandoned
+    )
     if not abort.drops_sum:
         voters = ledger.summed_voters
         emptied = replace(

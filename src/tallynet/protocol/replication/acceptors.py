@@ -24,7 +24,7 @@ from tallynet.protocol.records.decision import Final, Proposal, decode_proposal
 from tallynet.protocol.records.serialization import RemoteProtocolError, decode_value, encode_value
 from tallynet.protocol.records.uplinks import decode_uplinks
 from tallynet.protocol.replication.freshness import Freshness
-from tallynet.protocol.replication.ledger_checks import check_ledger_changes
+from tallynet.protocol.replication.ledger_checks import LayoutSource, check_ledger_changes
 from tallynet.tally.labels import Labels
 
 CELL_LOG = b"cell"
@@ -88,12 +88,14 @@ class FleetAcceptor(DurableAcceptor):
         epoch: Epoch,
         freshness: Freshness,
         labels: LabelStore,
+        load_layout: LayoutSource,
     ) -> None:
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
         self._verifier = verifier
         super().__init__(environment, disk, epoch, freshness, FLEET_LOG)
         self._labels = labels
+        self._load_layout = load_layout
         self._verified: _VerifiedEntry | None = None
 
     def handle_request(
@@ -165,7 +167,7 @@ class FleetAcceptor(DurableAcceptor):
             raise RemoteProtocolError("a removal names another key than the registered one")
         if decision.cluster_version or decision.settings_order:
             raise RemoteProtocolError("the decision sets cluster_version or settings_order")
-        check_ledger_changes(epoch, decision)
+        check_ledger_changes(epoch, decision, self._load_layout)
         if not isinstance(outcome, Final):
             return None
         if shortfall := epoch.registry.find_shortfall(outcome.participants, self._settings):

@@ -125,6 +125,8 @@ class Holder:
         """
         state = self._states.compute_state(self._acceptor.state.log.entries)
         cell_index = self._cell.index
+        if cell_index not in batch.closed_set_checksums:  # an abort has released it
+            return
         if (
             state.is_closed
             and compute_closed_set_checksum(state.admissions)

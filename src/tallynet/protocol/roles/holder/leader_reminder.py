@@ -9,11 +9,10 @@ import math
 
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
-from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, read_acceptor_state
+from tallynet.protocol.replication.acceptors import DurableAcceptor
 
 
 class LeaderReminder:
@@ -21,7 +20,6 @@ class LeaderReminder:
         self,
         environment: Environment,
         detector: FailureDetector,
-        disk: Disk,
         epoch: Epoch,
         cell: Cell,
         acceptor: DurableAcceptor,
@@ -35,10 +33,8 @@ class LeaderReminder:
         self._acceptor = acceptor
         self._retries = detector.create_retries()
         is_holder = environment.identity.index in cell.rule.members
-        has_stored_votes = (bool(epoch.ledger.voters) and is_holder) or any(
-            read_acceptor_state(disk, height, CELL_LOG).log.entries
-            for height in (*epoch.aborted_heights, epoch.height)
-        )
+        has_earlier_votes = is_holder and (epoch.ledger.voters or epoch.ledger.released)
+        has_stored_votes = has_earlier_votes or acceptor.state.log.entries
         self._start_time = -math.inf if has_stored_votes else math.inf
 
     def request_leader(self) -> None:

@@ -4,9 +4,7 @@ Any acceptor of the cell can lead. The role starts when a peer is addressed as t
 the first candidate at warm-up, and lasts while no earlier candidate is reachable.
 """
 
-import dataclasses
 import math
-from collections import ChainMap
 from collections.abc import Callable
 from functools import cached_property
 from random import Random
@@ -17,17 +15,14 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.cell_log import CellReply
 from tallynet.protocol.messages.dispersal import (
     Admission,
     AdmitRequest,
-    CarryReply,
     CellView,
     ReceiptRequest,
     Receipts,
     RoundStatus,
-    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUploadRequest
@@ -44,7 +39,6 @@ from tallynet.protocol.records.cell_log import (
     CellState,
     VoteId,
     compute_closed_set_checksum,
-    count_exclusive_holders,
 )
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
@@ -53,7 +47,6 @@ from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
-from tallynet.protocol.roles.leader.migration_tracker import MigrationTracker
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
@@ -71,7 +64,6 @@ class CellLeader:
         self,
         environment: Environment,
         detector: FailureDetector,
-        tunnels: Tunnels,
         random: Random,
         cell: Cell,
         store: VoteStore,
@@ -100,14 +92,6 @@ class CellLeader:
         self._get_quorum_time = get_quorum_time
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
-        self._migrations = MigrationTracker(
-            environment,
-            detector,
-            tunnels,
-            epoch,
-            dataclasses.replace(cell, voters=self._unlisted),
-            self._tracker,
-        )
         self._log = CellReplicator(
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
@@ -118,7 +102,6 @@ class CellLeader:
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
         self._uplinks: Uplinks = {}
-        self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
         self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
@@ -149,39 +132,9 @@ class CellLeader:
         progress_time = max(self._tracker.progress_time, self._voting_time)
         return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
 
-    @property
-    def is_carrying(self) -> bool:
-        """Whether a vote of an aborted attempt is expected. A failed search expects none."""
-        admissions, is_closed = self._get_committed()
-        return not is_closed and self._migrations.is_pending(admissions)
-
-    @property
-    def is_transferring_votes(self) -> bool:
-        """Whether a vote of an aborted attempt is being searched for or dispersed again."""
-        if self._log.is_blocked:  # it would never see the admissions of another leader
-            return False
-        return self.is_carrying and self._migrations.is_transferring(self._get_committed()[0])
-
-    def get_carry_state(self) -> tuple[bool, bool]:
-        """Return whether votes remain to be carried over, and whether a silent holder hides any.
-
-        A peer that does not lead has not searched, so any vote may remain.
-        """
-        admissions, is_closed = self._get_committed()
-        if is_closed or not self.is_leading:
-            return not is_closed, False
-        voters = self._migrations.list_unsettled_voters(admissions)
-        return bool(voters), any(map(self._migrations.may_hide_vote, voters))
-
-    def find_settled_voters(self) -> PeerSet:
-        """Return those that are known to have no vote left to carry over."""
-        admissions, is_closed = self._get_committed()
-        unsettled = [] if is_closed else self._migrations.list_unsettled_voters(admissions)
-        return self._cell.voters - PeerSet.from_indices(unsettled)
-
     def list_waiting_voters(self) -> list[int]:
         """Return the reachable voters whose votes the cell has not admitted."""
-        voters = [*self._tracker.uncommitted, *self._claims]
+        voters = self._tracker.uncommitted
         return [voter for voter in voters if voter not in self._detector.suspected]
 
     def warm_up(self) -> None:
@@ -200,13 +153,8 @@ class CellLeader:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
         if sender not in self._unlisted:
             return
-        is_repeated = sender in self._tracker.announced or sender in self._claims
-        if request.is_slot_unknown:
-            self._claims[sender] = request.vote_id
-            self._answer_claims()
-        else:
-            self._claims.pop(sender, None)
-            self._add_announcement(sender, request.vote_id)
+        is_repeated = sender in self._tracker.announced
+        self._add_announcement(sender, request.vote_id)
         self._presence.handle_announcement(sender, request)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
@@ -242,14 +190,10 @@ class CellLeader:
 
     def handle_log_reply(self, sender: int, reply: CellReply) -> None:
         self._log.handle_reply(sender, reply)
-        self._answer_claims()
         self._propose_entry()
 
     def handle_view(self, sender: int, absent: PeerSet) -> None:
         self._presence.handle_view(sender, absent)
-
-    def handle_carry_reply(self, sender: int, reply: CarryReply) -> None:
-        self._migrations.handle_reply(sender, reply)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
         self._tracker.withdraw_announcements(sender, request.is_own)
@@ -266,8 +210,6 @@ class CellLeader:
             elif self._stage is ClosingStage.FORCED:
                 self._timely_voters = {*self._tracker.announced}
                 self._upload_deadline = self._clock.now + self._timing.late_upload_timeout_seconds
-            self._migrations.repeat_old_searches()
-        self._migrations.handle_reachable_count(request.progress.reachable_count or 0)
         if not self.is_leading:
             self._last_report = None
         if not request.is_answer:  # or a backup's own reports would keep it leading
@@ -319,12 +261,8 @@ class CellLeader:
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
-            self._migrations.request_votes(proposed.admissions, self._claims)
-            self._answer_claims()
             self._propose_entry()
             self._start_next_batch()
-        elif self._stage is ClosingStage.OPEN:  # phase 1 is slow on new connections
-            self._migrations.request_votes(self._log.read_accepted_admissions(), self._claims)
 
     def _has_stale_suspicions(self) -> bool:
         """Return whether this peer has just taken the role, perhaps only for a healed partition."""
@@ -337,19 +275,6 @@ class CellLeader:
         if not self._list_pending_voters():
             self._batch_time = self._clock.now
         self._tracker.add_announcement(voter, vote_id, announcer=voter)
-
-    def _answer_claims(self) -> None:
-        """Let a voter upload if no vector that it has forgotten is admitted or being carried."""
-        proposed = self._log.proposed
-        if proposed is None or not self._claims or self._log.is_blocked:
-            return
-        for voter, vote_id in list(self._claims.items()):
-            if voter in proposed.admissions or proposed.is_closed:
-                del self._claims[voter]  # the commit, or its next request, answers it
-            elif self._migrations.is_slot_free(voter) and voter not in self._tracker.durable:
-                del self._claims[voter]
-                self._add_announcement(voter, vote_id)
-                self._outbox.send_message(voter, SlotFree(self._epoch.height))
 
     def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
@@ -461,9 +386,7 @@ class CellLeader:
             if not is_drained or self._presence.is_vote_expected(missing, self._voting_time):
                 return False
         is_draining = self._stage is ClosingStage.CHECKPOINT and not is_drained
-        if is_draining and not self._clock.check_deadline(self._drain_deadline):
-            return False
-        return not self._migrations.is_pending(ChainMap(batch, proposed.admissions))
+        return not is_draining or self._clock.check_deadline(self._drain_deadline)
 
     def _handle_commit(self, added: Admissions) -> None:
         self._tracker.record_commit(added)
@@ -476,13 +399,7 @@ class CellLeader:
                 self._outbox.send_message(voter, self._last_progress)
 
     def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
-        is_backup = not self._requests.is_first_reachable
-        informed = self._log.find_committed_holders()
-        if vote_id is not None:
-            informed |= self._tracker.find_holders({voter: vote_id})
-        is_exclusive = len(informed) >= count_exclusive_holders(len(self._cell.holders))
-        is_exclusive &= not self._migrations.may_hide_vote(voter)
-        admission = Admission(self._epoch.height, vote_id, is_backup, is_exclusive)
+        admission = Admission(self._epoch.height, vote_id, not self._requests.is_first_reachable)
         self._outbox.send_message(voter, admission)
 
     def _send_report(self) -> None:
@@ -519,10 +436,10 @@ class CellLeader:
         unreachable = self._presence.report_unreachable_voters()
         # Announced votes are not waited for here: a draining cell waits for them by itself.
         missing = NO_PEERS if is_closed else self._find_unannounced_voters()
-        is_waiting = self._presence.is_vote_expected(missing, self._voting_time) or self.is_carrying
+        is_waiting = self._presence.is_vote_expected(missing, self._voting_time)
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = self._is_blocked
-        submitted = [*self._tracker.announced, *self._claims] if is_blocked else []
+        submitted = self._tracker.announced_voters if is_blocked else NO_PEERS
         return CellReport(
             height,
             level=1,
@@ -535,7 +452,7 @@ class CellLeader:
             blocked_cells=cells if is_blocked else NO_PEERS,
             closed_set_checksums={index: self._closed_summary[1]} if is_closed else {},
             uplinks=dict(self._uplinks) if is_closed else {},
-            blocked_voters=PeerSet.from_indices(submitted),
+            blocked_voters=submitted,
             quorum_time=self._get_quorum_time(),
             is_checkpoint=self._stage is ClosingStage.CHECKPOINT,
         )

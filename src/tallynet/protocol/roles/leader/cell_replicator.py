@@ -75,11 +75,6 @@ class CellReplicator:
         """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
         return CellState(self._acceptor.state.log.entries).admissions
 
-    def find_committed_holders(self) -> PeerSet:
-        """Return the holders that are known to have every committed entry."""
-        length = max(1, self._applied_length)
-        return PeerSet.from_indices(h for h, n in self._lengths.items() if n >= length)
-
     def append_entry(self, entry: CellEntry, unreported: Mapping[int, Admissions]) -> None:
         """The voters of `entry` ascend. `unreported` has, by holder, the votes that it may lack."""
         leader = self._leader

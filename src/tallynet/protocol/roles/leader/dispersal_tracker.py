@@ -39,8 +39,8 @@ class DispersalTracker:
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._detector = detector
-        # Only the voter itself, or the peer that the leader asked to carry its vote over, can
-        # announce a vote. Fragments alone admit nothing.
+        # Only the voter itself, or a holder that has received its vote, can announce a vote.
+        # Fragments alone admit nothing.
         self.announced: dict[int, tuple[VoteId, int]] = {}  # voter -> (vote id, announcer)
         self.announced_voters = NO_PEERS  # the keys of `announced`
         # Neither has a committed vote, so no scan grows with the votes so far.
@@ -73,7 +73,7 @@ class DispersalTracker:
         self._check_vote(voter)
 
     def withdraw_announcements(self, announcer: int, is_own: bool) -> None:
-        """Forget the lost vote of `announcer`, or those it carried, to have them carried anew."""
+        """Forget the lost vote of `announcer`, or those that it has announced for others."""
         for voter, (_, peer) in list(self.uncommitted.items()):
             if peer == announcer and (voter == announcer) == is_own:
                 del self.announced[voter], self.uncommitted[voter]

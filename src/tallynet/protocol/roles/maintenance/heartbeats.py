@@ -135,11 +135,6 @@ class Heartbeats:
         backups = (peer for served in self._nodes.values() for peer in served.backups)
         return self.list_parents() + [peer for peer in backups if peer != self._identity.index]
 
-    def list_neighbors(self) -> list[int]:
-        """Return the parents, and the peers that have sent this one heartbeats."""
-        reports = (item for served in self._nodes.values() for item in served.reports.values())
-        return [*self.list_parents(), *itertools.chain.from_iterable(reports)]
-
     def handle_new_height(self) -> None:
         self._start_height(len(self._history.epoch.layout.reachable))
 

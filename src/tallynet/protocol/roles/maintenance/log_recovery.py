@@ -16,12 +16,10 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest, CellRequest
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.cell_log import Admissions, CellState, check_entries
-from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
 
 
@@ -41,12 +39,10 @@ class LogRecovery:
         environment: Environment,
         detector: FailureDetector,
         disk: Disk,
-        current_height: int,
         height: int,
         cell: Cell,
         status: AcceptorStatus,
     ) -> None:
-        """`height` is `current_height`, or an aborted attempt of its round."""
         self._index = environment.identity.index
         self._outbox = environment.outbox
         self._nonce = environment.identity.nonce
@@ -54,8 +50,6 @@ class LogRecovery:
         self._disk = disk
         self._height = height
         self._cell = cell
-        self._current_height = current_height
-        self._is_aborted = height < current_height
         self._retries = detector.create_retries()
         self._responders = {self._index: status}
         self._newest_version = self._read_state().log.version
@@ -70,17 +64,13 @@ class LogRecovery:
         pending = [h for h in holders if h not in self._responders and self._detector.watch_peer(h)]
         for holder in pending:
             if self._retries.should_transmit(holder, holder):
-                request = CellLogRequest(
-                    self._current_height, self._height, self._nonce, log.version
-                )
+                request = CellLogRequest(self._height, self._height, self._nonce, log.version)
                 self._outbox.send_message(holder, request)
-        # An attempt may have been aborted for lack of those holders.
-        is_covered = self._covers_every_commit() or self._is_aborted
-        if is_covered and not pending and log.version >= self._newest_version:
+        if self._covers_every_commit() and not pending and log.version >= self._newest_version:
             self._admissions = CellState(log.entries).admissions
-            if self._highest_promise > self._read_state().promised and not self._is_aborted:
+            if self._highest_promise > self._read_state().promised:
                 self._apply_request(Prepare(self._highest_promise, log.log_id))
-        elif log.version < self._newest_version:  # never so at an aborted height
+        elif log.version < self._newest_version:
             # This holder has promised a later ballot, so only a leader can give it the log.
             leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))
             if leader is not None and self._retries.should_transmit(None, leader):
@@ -97,11 +87,7 @@ class LogRecovery:
             check_entries(log.entries, self._cell.voters)
             self._newest_version = log.version
             self._outbox.count_mark(Mark.CELL_LOG_RECOVERED)
-            if self._is_aborted:  # its log only names the votes to carry over; no promise matters
-                key = Key(Table.ACCEPTOR, self._height, CELL_LOG)
-                self._disk.write_row(key, encode_value(AcceptorState(log.ballot, log)))
-            else:
-                self._apply_request(Accept(log.ballot, 0, log.entries))
+            self._apply_request(Accept(log.ballot, 0, log.entries))
 
     def _covers_every_commit(self) -> bool:
         """Return whether all holders have answered, or one with its state from every majority."""

@@ -56,7 +56,7 @@ class _Job:
 
     height: int
     assignments: Assignments
-    recovery: LogRecovery | None  # for an attempt of the open round, which may have no closed set
+    recovery: LogRecovery | None  # for the current height, which may have no closed set
     requested: list[FragmentKey] = field(default_factory=list)  # in the current transfer
     is_blocked: bool = False  # a search has failed while one of its sources was silent
     is_syncing: bool = False
@@ -318,7 +318,7 @@ class Repair:
             cell = history.load_epoch(height).layout.cells[cell_index]
             status = self._get_log_status(height)
             job.recovery = LogRecovery(
-                self._environment, self._detector, self._disk, history.height, height, cell, status
+                self._environment, self._detector, self._disk, height, cell, status
             )
         return job
 

@@ -11,6 +11,7 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.interface import Table
 from tallynet.protocol.placement.repairers import SMALL_RING_SIZE, RepairView
+from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.replication.freshness import Freshness
 from tallynet.protocol.roles.maintenance.repair_budget import RepairBudget
@@ -51,7 +52,7 @@ class RepairQueue:
         self._silent_servers = silent_servers
         self._budget = RepairBudget(environment)
         self._last_round = 0  # the last final one that has been considered
-        self._open_batches: set[int] = set()  # the heights of the open round's batches
+        self._open_batches: dict[int, Batch] = {}  # of the open round, by height
         self._last_height = BOOTSTRAP_HEIGHT
         self._view: RepairView | None = None
         self.handle_decisions(ended_store=None)
@@ -66,24 +67,27 @@ class RepairQueue:
                 self._remove_height(height)
         first_height = history.list_heights(retained.start).start
         self._stored = {h: items for h, items in self._stored.items() if h >= first_height}
-        for height in history.list_heights(epoch.round_number):
-            if height > self._last_height and not self._is_fresh(height):
-                self.rounds[height] = epoch.round_number
+        if epoch.height > self._last_height and not self._is_fresh(epoch.height):
+            self.rounds[epoch.height] = epoch.round_number
         if ended_store is not None and self._has_own_fragments(ended_store):
             self._stored[ended_store.epoch.height] = self._list_own_assignments(ended_store.epoch)
         view = get_repair_view(history)
         first_round = self._last_round + 1 if view == self._view else retained.start
-        open_batches = set(history.list_batch_heights(epoch.round_number))
-        changed = open_batches ^ self._open_batches
-        for height in history.list_heights(epoch.round_number):
-            if height in changed or (height in open_batches and view != self._view):
+        open_batches = {item.height: item for item in epoch.ledger.batches if not item.is_recovered}
+        for height, batch in open_batches.items():
+            if batch != self._open_batches.get(height) or view != self._view:
                 self._add_height(height, epoch.round_number)
         self._open_batches = open_batches
         for number in reversed(range(max(retained.start, first_round), retained.stop)):
             for height in history.list_batch_heights(number):
                 self._add_height(height, number)
         for height, number in list(self.rounds.items()):
-            if number in history.recorded_sums and not history.needs_votes(number, height):
+            is_summed = number in history.recorded_sums and not history.needs_votes(number, height)
+            is_released = number == epoch.round_number and height not in (
+                epoch.height,
+                *open_batches,
+            )
+            if is_summed or is_released:
                 self._remove_height(height)
         self._last_round, self._last_height = history.last_final_round, epoch.height
         self._view = view
@@ -169,12 +173,20 @@ class RepairQueue:
                     MAXIMUM_FRAGMENT_COUNT,
                 )
             )
-        cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices)
+        batches = self._history.get_ledger(epoch.round_number).batches
+        listed_cells = {  # an abort may have released the others
+            index
+            for batch in batches
+            if batch.height == epoch.height and not batch.is_recovered
+            for index in batch.closed_set_checksums
+        }
+        cells = (epoch.layout.cells[cell_index] for cell_index in cell_indices & listed_cells)
         stored = {cell: custody.get_stored_fragments(cell) for cell in cells}
         if epoch.round_number <= self._last_round:
             self._confirmations.set_assignments(epoch, stored)
         self._silent_servers.set_fragment_peers(epoch, stored)
-        return self._list_missed_assignments(epoch, view).union(
+        missed = self._list_missed_assignments(epoch, view)
+        return frozenset(item for item in missed if item[0] in listed_cells).union(
             (cell.index, fragment_index)
             for cell, peers in stored.items()
             for fragment_index, peer in peers.items()

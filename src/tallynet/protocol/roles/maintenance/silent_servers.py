@@ -91,11 +91,12 @@ class SilentServers:
 
     def handle_decisions(self) -> None:
         first_round, epoch = self._history.first_retained_round, self._history.epoch
+        open_heights = self._history.list_batch_heights(epoch.round_number)
         self._cells = {
             (number, height): cells
             for (number, height), cells in self._cells.items()
             if number >= first_round
-            and height not in epoch.aborted_heights
+            and (number < epoch.round_number or height in open_heights)
             and not self._history.is_summed(number, height)
         }
         self._cache = None

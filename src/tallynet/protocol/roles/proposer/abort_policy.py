@@ -1,14 +1,18 @@
 """Decides when a height ends without a result: with an `Abort`, or with the `Bootstrap`."""
 
+import math
+
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.chain.history import Epoch
+from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT, Abort, AbortCause, Bootstrap
-from tallynet.protocol.records.ledger import release_batches
+from tallynet.protocol.records.ledger import Ledger
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.loss_reports import Loss, LossKind
+from tallynet.protocol.roles.proposer.releases import plan_releases
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.services.membership.removal_policy import FleetState
@@ -20,18 +24,22 @@ _MARKS = {
     AbortCause.LOST_VOTES: Mark.ABORTED_FOR_LOST_VOTE,
     AbortCause.TALLY_TIMEOUT: Mark.ABORTED_FOR_TALLY_TIMEOUT,
     AbortCause.LOST_LABELS: Mark.ABORTED_FOR_LOST_LABELS,
+    AbortCause.LOST_SUM: Mark.ABORTED_FOR_LOST_SUM,
 }
+_LOSS_KINDS = {AbortCause.LOST_VOTES: LossKind.VOTES, AbortCause.LOST_SUM: LossKind.SUM}
 
 
 class AbortPolicy:
     def __init__(
         self,
         environment: Environment,
-        epoch: Epoch,
+        history: History,
         supervisor: Supervisor,
         prover: FreshnessProver,
         polls: StablePolls,
     ) -> None:
+        self._history, epoch = history, history.epoch
+        self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
         self._is_absent = environment.identity.index in epoch.layout.absent
@@ -39,6 +47,13 @@ class AbortPolicy:
         self._supervisor = supervisor
         self._prover = prover
         self._polls = polls
+        self._waiting_time = math.inf  # since when votes wait on this side of a split
+        self._confirmed: Abort | None = None
+        self._losses: list[Loss] = []  # as of the confirmation
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self._confirmed is not None
 
     @property
     def needs_complete_poll(self) -> bool:
@@ -46,6 +61,7 @@ class AbortPolicy:
         return (
             self._epoch.height == BOOTSTRAP_HEIGHT
             or self._polls.is_running
+            or self.is_confirmed
             or self._supervisor.losses.needs_poll
             or self._supervisor.find_abort_cause() is not None
         )
@@ -65,11 +81,11 @@ class AbortPolicy:
             return Abort(reason, AbortCause.LOST_LABELS)
         return self._supervisor.find_abort_cause()
 
-    def confirm_abort(self, abort: Abort, fleet: FleetState) -> Abort | None:
-        """Return the outcome, once the cause that `abort` names has lasted."""
+    def confirm_abort(self, abort: Abort, fleet: FleetState) -> None:
+        """Close the cells that can close, once the cause that `abort` names has lasted."""
         timeout = self._timing.abort_timeout_seconds
         is_split = self._is_absent and fleet.evidence.has_present_parent
-        if abort.cause is AbortCause.BLOCKED_CELL and is_split:
+        if is_split and (abort.cause is AbortCause.BLOCKED_CELL or abort.cause in _LOSS_KINDS):
             timeout = self._compute_split_timeout()
         elif abort.cause is AbortCause.BLOCKED_CELL and self._can_cells_commit(fleet):
             timeout = self._timing.leader_abort_timeout_seconds
@@ -79,14 +95,27 @@ class AbortPolicy:
         elif abort.cause is AbortCause.LOST_LABELS:  # each running phone has connected by then
             timeout = 2 * self._timing.heartbeat_interval_seconds
         is_due = self._polls.check_timeout(fleet.reachable, timeout)
-        if abort.cause is AbortCause.LOST_VOTES:  # a report outlasts a loss that a heal has ended
+        if (kind := _LOSS_KINDS.get(abort.cause)) is not None:  # a report outlasts a healed loss
             is_due &= (
-                self._supervisor.losses.find_proven_loss()[0] >= self._polls.start_time + timeout
+                self._supervisor.losses.find_report_time(kind) >= self._polls.start_time + timeout
             )
         if is_due:
             self._outbox.count_mark(_MARKS[abort.cause])
-            return replace(abort, released=release_batches(self._epoch.ledger))
-        return None
+            losses, is_timeout = self._supervisor.losses, abort.cause is AbortCause.TALLY_TIMEOUT
+            list_losses = losses.list_losses if is_timeout else losses.list_proven_losses
+            self._confirmed, self._losses = abort, list_losses(LossKind.VOTES)
+            self._supervisor.begin_checkpoint()
+
+    def build_abort(self, ledger: Ledger, reachable: PeerSet) -> Abort | None:
+        """Return the confirmed one, once the cells have closed or have had their time for that."""
+        supervisor = self._supervisor
+        if self._confirmed is None or (supervisor.delays_votes and not supervisor.is_closed):
+            return None
+        closed = supervisor.build_batch()
+        abort = plan_releases(
+            self._confirmed, self._history, ledger, closed, self._losses, reachable
+        )
+        return replace(abort, drops_sum=abort.drops_sum and ledger.sum == self._epoch.ledger.sum)
 
     def _compute_split_timeout(self) -> float:
         """The layout's servers are running, and only outbound-only peers link them to this one.
@@ -94,10 +123,17 @@ class AbortPolicy:
         Either side can abort the attempts of the other. So the timeout doubles with each attempt,
         and is the longest while no vote waits on this side.
         """
-        supervisor, doubling_count = self._supervisor, MAX_TIMEOUT_DOUBLING_COUNT
-        if supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted:
-            doubling_count = min(self._epoch.attempt - 1, doubling_count)
-        return self._timing.leader_abort_timeout_seconds * (1 << doubling_count)
+        supervisor = self._supervisor
+        voters = supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted
+        # A voter also asks this side briefly while the other one admits its vote.
+        self._waiting_time = min(self._waiting_time, self._clock.now) if voters else math.inf
+        timeout = self._timing.leader_abort_timeout_seconds
+        idle_seconds = max(0.0, self._waiting_time - min(self._polls.start_time, self._clock.now))
+        return min(
+            idle_seconds
+            + timeout * (1 << min(self._epoch.attempt - 1, MAX_TIMEOUT_DOUBLING_COUNT)),
+            timeout * (1 << MAX_TIMEOUT_DOUBLING_COUNT),
+        )
 
     def _can_cells_commit(self, fleet: FleetState) -> bool:
         """Return whether the poll reaches a quorum of each blocked cell, unlike its leader."""

@@ -4,10 +4,13 @@ A round that has enough votes gets no checkpoint for a change: its `Final` appli
 can delay a round only while it waits for votes anyway. See journal/decisions/ledger.md.
 """
 
+from tallynet.consensus.peer_set import NO_PEERS
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
+from tallynet.protocol.roles.proposer.loss_reports import LossKind
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.stable_polls import StablePolls
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
@@ -17,6 +20,7 @@ from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 
 # Later heights wait for a round that is ending: a peer may keep losing its disk.
 MAX_EARLY_RENEWAL_HEIGHT_COUNT = 2
+MAX_CELL_VOTE_COUNT = 2_000
 
 
 class CheckpointPolicy:
@@ -29,6 +33,7 @@ class CheckpointPolicy:
         prover: FreshnessProver,
         returned: ReturnedServers,
         folds: FoldDriver,
+        fold_policy: FoldPolicy,
         polls: StablePolls,
     ) -> None:
         self._clock = environment.clock
@@ -41,7 +46,10 @@ class CheckpointPolicy:
         self._returned = returned
         self._folds = folds
         self._polls = polls
-        self._awaits_carry_over = False
+        self._fold_policy = fold_policy
+        self._start_time = self._clock.now
+        # An abort may have left out servers with partial links, which a poll does not show.
+        self.keeps_layout = False
 
     @property
     def needs_complete_poll(self) -> bool:
@@ -51,53 +59,68 @@ class CheckpointPolicy:
             or self._returned.is_renewal_due
             or self._folds.is_recording_due
             or self._supervisor.is_checkpointing
+            or bool(self._epoch.ledger.released)
+            or self._is_height_full()
+            or self._is_open_sum_due()
         )
 
-    def check_causes(self, fleet: FleetState) -> None:
-        """Begin the checkpoint once it has a cause, and the reachable peers have settled."""
-        if self._supervisor.is_checkpointing or (mark := self._find_cause(fleet)) is None:
+    def check_causes(self, fleet: FleetState, has_recoverable_votes: bool) -> None:
+        """A cause that changes the layout first waits until the reachable peers have settled."""
+        mark = None
+        if self._supervisor.is_checkpointing:
+            self._polls.reset_timeout()
+            return
+        if has_recoverable_votes:
+            mark = Mark.CHECKPOINT_FOR_RECOVERY
+        elif self._is_height_full():
+            mark = Mark.CHECKPOINT_FOR_SIZE
+        elif (cause := self._find_cause(fleet)) is None:
             self._polls.reset_timeout()
         elif self._polls.check_timeout(fleet.reachable, self._timing.abort_timeout_seconds):
+            mark = cause
+        if mark is not None:
             self._outbox.count_mark(mark)
             self._polls.reset_timeout()
+            self.keeps_layout = mark in (
+                Mark.CHECKPOINT_FOR_RECOVERY,
+                Mark.CHECKPOINT_FOR_SIZE,
+            ) or (mark is Mark.CHECKPOINT_FOR_SUM and not self._folds.is_recording_due)
             self._supervisor.begin_checkpoint()
+
+    def _is_height_full(self) -> bool:
+        """The work of a cell's holders for each entry of its log grows with that log."""
+        epoch, supervisor = self._epoch, self._supervisor
+        if self._clock.now < self._start_time + self._timing.min_height_seconds:
+            return False
+        vote_count = len(supervisor.admitted - epoch.ledger.voters)
+        is_full = vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)
+        return is_full and not supervisor.has_enough_votes
 
     def _find_cause(self, fleet: FleetState) -> Mark | None:
         supervisor = self._supervisor
-        if self._prover.is_renewing and not self._check_round_ending(fleet):
+        is_early = self._epoch.height - self._epoch.round_height < MAX_EARLY_RENEWAL_HEIGHT_COUNT
+        is_ending = supervisor.has_enough_votes and not supervisor.awaits_storage
+        if self._prover.is_renewing and not (is_ending and (supervisor.is_closing or not is_early)):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if supervisor.has_enough_votes:
+        if is_ending:
             return None
-        if self._returned.is_renewal_due or supervisor.losses.find_proven_loss(is_final=True)[1]:
+        if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if self._folds.is_recording_due and not self._check_carry_over(fleet):
+        if self._folds.is_recording_due or self._is_open_sum_due():
             return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
             return None
-        if self._changes.key_orders:
-            return Mark.CHECKPOINT_FOR_MEMBERSHIP
-        if self._check_carry_over(fleet):
-            return None
         joins, _, plan = self._changes.select_changes(fleet)
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
-        has_changes = joins or plan.applied or plan.accepted or is_outdated
-        return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes else None
+        has_changes = joins or plan.applied or plan.accepted or self._changes.key_orders
+        return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes or is_outdated else None
 
-    def _check_round_ending(self, fleet: FleetState) -> bool:
-        """Return whether the wiped peers wait for the close, or for a carry-over."""
-        if self._epoch.height - self._epoch.round_height < MAX_EARLY_RENEWAL_HEIGHT_COUNT:
-            return self._supervisor.is_closing
-        return self._supervisor.has_enough_votes or self._check_carry_over(fleet)
-
-    def _check_carry_over(self, fleet: FleetState) -> bool:
-        """Return whether the checkpoint waits for a carry-over, which keeps its cell open.
-
-        A short one ends while the timeout runs. Only a longer one cancels that.
-        """
-        deadline = self._polls.start_time + self._timing.abort_timeout_seconds
-        is_carrying = self._supervisor.is_voting and fleet.evidence.is_carrying
-        self._awaits_carry_over = is_carrying and (
-            self._awaits_carry_over or self._clock.now >= deadline
-        )
-        return self._awaits_carry_over
+    def _is_open_sum_due(self) -> bool:
+        """Return whether the open round's stored sum should no longer wait for another decision."""
+        # If keepers have restarted, this checkpoint records no sum, but the next height does.
+        sums = self._folds.list_sums(NO_PEERS)
+        if all(item.round_number != self._epoch.round_number for item in sums):
+            return False
+        is_old = self._clock.now >= self._start_time + self._timing.repair_delay_seconds
+        return is_old or self._fold_policy.is_urgent(self._supervisor.unreachable)

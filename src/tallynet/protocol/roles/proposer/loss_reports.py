@@ -1,59 +1,84 @@
-"""Judges the reports of a lost vote or closed set, whose senders may only lack some links."""
+"""Judges the reports of a lost input of a tally, whose senders may only lack some links."""
 
+import enum
 import math
+from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.reports import InputLost
 
-# By silent sources and `InputLost.is_final`: the time and the reason.
-_Reports = dict[tuple[PeerSet, bool], tuple[float, str]]
+
+class LossKind(enum.Enum):
+    VOTES = enum.auto()  # a vote or a closed set of the open round
+    SUM = enum.auto()  # a blob of the open round's sum
+    READ = enum.auto()  # all executors of a cell of a final round
+
+
+class Loss(NamedTuple):
+    kind: LossKind
+    silent_sources: PeerSet
+    height: int
+    cell_index: int
+    voter: int | None
+
+    def describe_votes(self) -> str:
+        if self.voter is None:
+            return f"no reachable peer has the closed set of cell {self.cell_index}"
+        return f"the vote of peer {self.voter} has too few reachable fragments to be rebuilt"
 
 
 class LossReports:
-    def __init__(self, environment: Environment, acceptors: PeerSet) -> None:
+    def __init__(self, environment: Environment, epoch: Epoch) -> None:
         self._clock = environment.clock
         self._timing = environment.identity.timing
-        self._reachable = acceptors  # according to the last complete poll
-        self._reports: _Reports = {}
+        self._height = epoch.height
+        self._reachable = epoch.registry.acceptors  # according to the last complete poll
+        self._times: dict[Loss, float] = {}  # of the last report
         self.refuted = NO_PEERS  # the silent sources that have answered a later poll
 
     @property
     def needs_poll(self) -> bool:
         """Whether there are reports of one kind, and the last poll confirms none."""
-        kinds = {is_final for _, is_final in self._list_reports()}
-        return any(self.find_proven_loss(is_final)[1] is None for is_final in kinds)
+        return not all(map(self.list_proven_losses, {loss.kind for loss in self._list_reports()}))
 
     @property
     def has_reports(self) -> bool:
         return bool(self._list_reports())
 
     def add_report(self, message: InputLost) -> None:
-        reason = f"the vote of peer {message.voter} has too few reachable fragments to be rebuilt"
-        cell_index = message.cell_index if message.batch_cell is None else message.batch_cell[1]
-        if message.is_final:
-            reason = "a tally read reaches no holder of one of its cells"
-        elif message.voter is None:
-            reason = f"no reachable peer has the closed set of cell {cell_index}"
+        kind = LossKind.READ if message.is_final else LossKind.VOTES
+        cell = message.batch_cell or (self._height, message.cell_index)
+        loss = Loss(
+            LossKind.SUM if message.is_sum else kind, message.silent_sources, *cell, message.voter
+        )
+        self._times = self._list_reports() | {loss: self._clock.now}
         self._clock.schedule_tick()  # the proposer may be idle
-        key = (message.silent_sources, message.is_final)
-        self._reports = self._list_reports() | {key: (self._clock.now, reason)}
 
     def record_complete_poll(self, responders: PeerSet) -> None:
-        for silent_sources, _ in self._list_reports():
-            self.refuted |= silent_sources
+        for loss in self._list_reports():
+            self.refuted |= loss.silent_sources
         self._reachable, self.refuted = responders, self.refuted & responders
 
-    def find_proven_loss(self, is_final: bool = False) -> tuple[float, str | None]:
-        """Return the time and the reason of the last report that the last poll confirms."""
-        proven = (
-            report
-            for (silent_sources, is_report_final), report in self._list_reports().items()
-            if is_report_final == is_final and is_absence_proven(silent_sources, self._reachable)
-        )
-        return max(proven, default=(-math.inf, None))
+    def list_proven_losses(self, kind: LossKind) -> list[Loss]:
+        """Return those that the last poll confirms, in the order of their last reports."""
+        reports = self._list_reports()
+        return [
+            loss
+            for loss in sorted(reports, key=reports.__getitem__)
+            if loss.kind is kind and is_absence_proven(loss.silent_sources, self._reachable)
+        ]
 
-    def _list_reports(self) -> _Reports:
+    def list_losses(self, kind: LossKind) -> list[Loss]:
+        """Return also those whose silent sources have answered the last poll."""
+        return [loss for loss in self._list_reports() if loss.kind is kind]
+
+    def find_report_time(self, kind: LossKind) -> float:
+        """Return that of the last report which the last poll confirms."""
+        return max(map(self._times.__getitem__, self.list_proven_losses(kind)), default=-math.inf)
+
+    def _list_reports(self) -> dict[Loss, float]:
         start_time = self._clock.now - self._timing.loss_report_lifetime_seconds
-        return {key: report for key, report in self._reports.items() if report[0] > start_time}
+        return {loss: time for loss, time in self._times.items() if time > start_time}

@@ -14,6 +14,8 @@ from tallynet.consensus.leader import Leader
 from tallynet.consensus.messages import Ballot, Request
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import RecoveryRule, Responders, count_decision_quorum
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
@@ -34,6 +36,7 @@ from tallynet.protocol.records.decision import (
     encode_proposal,
 )
 from tallynet.protocol.records.handover import NO_EVIDENCE, HandoverEvidence
+from tallynet.protocol.records.ledger import Ledger, record_sums
 from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
@@ -41,6 +44,7 @@ from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
+from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
 from tallynet.protocol.roles.proposer.freshness_prover import FreshnessProver
 from tallynet.protocol.roles.proposer.rebalance import plan_rebalance
 from tallynet.protocol.roles.proposer.recovery import Recovery, RecoveryPlan
@@ -70,6 +74,8 @@ class Proposer:
         acceptor: FleetAcceptor,
         relay: Relay,
         router: Router,
+        history: History,
+        released: ReleasedVotes,
         changes: PendingChanges,
         returned: ReturnedServers,
         folds: FoldDriver,
@@ -90,13 +96,24 @@ class Proposer:
         self._changes = changes
         self._returned = returned
         self._folds = folds
+        self._fold_policy = FoldPolicy(history)
+        self._released = released
+        self._start_time = self._clock.now
         self._requests = RoleRequests(environment, detector)
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
         self._polls = polls = StablePolls(self._clock)
-        self._aborts = AbortPolicy(environment, self._epoch, self.supervisor, self._prover, polls)
+        self._aborts = AbortPolicy(environment, history, self.supervisor, self._prover, polls)
         self._checkpoints = CheckpointPolicy(
-            environment, self._epoch, self.supervisor, changes, self._prover, returned, folds, polls
+            environment,
+            self._epoch,
+            self.supervisor,
+            changes,
+            self._prover,
+            returned,
+            folds,
+            self._fold_policy,
+            polls,
         )
         self._ballot: Ballot | None = None  # while nothing is proposed in it, and none is higher
         self._poll: Leader | None = None  # until it has a quorum; it then replaces `_leader`
@@ -105,6 +122,7 @@ class Proposer:
         self._ballots = Ballots(environment, random, self._timing.retry_delay_seconds)
         self._request_time = -math.inf  # of the last broadcast
         self._is_poll_complete = False
+        self._silent: PeerSet | None = None  # the acceptors that the last complete poll has missed
         self._is_blocked = False
         self._mass_count = compute_share(len(self._epoch.registry.acceptors), MASS_FAULT_PERCENT)
         self._shared_suspicions = NO_PEERS  # with any broadcast so far
@@ -117,6 +135,11 @@ class Proposer:
     @property
     def ballots(self) -> Ballots:
         return self._ballots
+
+    @property
+    def lacks_inventory(self) -> bool:
+        """Whether a released cell may have votes that no complete poll has shown."""
+        return self._silent is None or self._released.has_silent_cell(self._silent)
 
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
@@ -169,6 +192,8 @@ class Proposer:
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
+        if self._fold_policy.is_fold_due(self.supervisor.unreachable):
+            self._folds.demand_open_sum()
         self._folds.check_timeouts()
         self._renew_ballot()
         self._ballots.extend_backoff(self._acceptor.state.promised)
@@ -218,7 +243,9 @@ class Proposer:
         if self.supervisor.delays_votes and self._is_poll_complete:
             return False  # the checkpoint needs a complete poll, and a silent peer delays one
         is_due = bool(self._prover.requests) or self._polls.is_running
-        is_due |= self._changes.removal_time > self._request_time
+        is_due |= self._changes.removal_time > self._request_time or self._needs_inventory(
+            self._leader
+        )
         # A removal that the last poll refused may be acceptable by now.
         poll_age = self._clock.now - self._ballots.start_time
         # The peers that a heal brings back may have promised a higher ballot.
@@ -232,6 +259,29 @@ class Proposer:
         needs_all |= bool(self._evidence.lacking_reference)
         is_settled = self._is_poll_complete or not needs_all
         return is_settled and not self._leader.entries and is_due
+
+    def _needs_inventory(self, leader: Leader) -> bool:
+        """A released cell's holder can return at any time, and a `Final` needs a new poll."""
+        if not self._epoch.ledger.released:
+            return False
+        now, timing = self._clock.now, self._timing
+        interval = max(
+            timing.max_retry_delay_seconds, timing.compute_ping_interval(now - self._start_time)
+        )
+        has_silent_server = bool(self._epoch.registry.servers - leader.promised.members)
+        is_old = has_silent_server and now >= self._request_time + interval
+        return is_old or self._request_time < self.supervisor.closing_time <= now
+
+    def _is_recovery_complete(self, ledger: Ledger) -> bool:
+        """Return whether no vote of a released cell is left to be recovered, or to be stored."""
+        if not ledger.released:
+            return True
+        is_polled = self._is_poll_complete and self._request_time >= self.supervisor.closing_time
+        return is_polled and not (ledger.has_recovered_batch or self._has_recoverable_votes())
+
+    def _has_recoverable_votes(self) -> bool:
+        voters = self._released.find_recoverable_voters(self._evidence.inventory)
+        return bool(voters - self.supervisor.admitted)
 
     def _start_poll(self) -> None:
         state = self._acceptor.state
@@ -339,6 +389,7 @@ class Proposer:
         self.supervisor.record_poll(has_quorum=True)
         self._is_poll_complete = is_complete
         if is_complete:
+            self._silent = self._epoch.registry.acceptors - responders.members
             self.supervisor.losses.record_complete_poll(responders.members)
         self._returned.handle_poll_quorum(responders, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
@@ -357,7 +408,9 @@ class Proposer:
         epoch, labels = self._epoch, b""
         outcome: Outcome | None = None
         reachable = leader.promised.members
-        if (result := self.supervisor.build_final()) is not None:
+        ledger = record_sums(epoch.ledger, sums := self._folds.list_sums(self._prover.restarted))
+        result = self.supervisor.build_final() if self._is_recovery_complete(ledger) else None
+        if result is not None:
             had_result, self._has_result = self._has_result, True
             if not had_result and leader.ballot < self._acceptor.state.promised:
                 # The ballot of the warm-up is superseded. Its Accept would be refused, and the
@@ -372,7 +425,7 @@ class Proposer:
         elif self._is_poll_complete and epoch.height == BOOTSTRAP_HEIGHT:
             outcome = self._aborts.build_bootstrap(reachable)
         elif self._is_poll_complete:
-            outcome = self._select_outcome(self._describe_fleet(leader, reachable))
+            outcome = self._select_outcome(self._describe_fleet(leader, reachable), ledger)
         if outcome is None:
             return
         reachable |= PeerSet.from_indices([self._index])  # it accepts connections
@@ -381,6 +434,14 @@ class Proposer:
         if isinstance(outcome, Abort) and not (joins or plan.applied or plan.leaving):
             leaders, admitted = self.supervisor.blocked_leaders, self.supervisor.admitted
             reachable = leaders.select_connected_peers(reachable, admitted)
+        keeps_layout = isinstance(outcome, Checkpoint) and self._checkpoints.keeps_layout
+        if keeps_layout and not (joins or plan.applied or plan.leaving):
+            reachable = self._restrict_to_layout(reachable)
+        # A server that leaves with this decision may be one of the keepers. The outcome may rely
+        # on the open round's sum, which a majority of the servers has.
+        if collect_indices(plan.applied) & epoch.registry.servers:
+            is_needed = isinstance(outcome, Abort) or (result and epoch.ledger.has_recovered_batch)
+            sums = tuple(s for s in sums if is_needed and s.round_number == epoch.round_number)
         reachable |= PeerSet.from_indices(member.index for member in joins)
         decision = Decision(
             *epoch.position,
@@ -390,12 +451,9 @@ class Proposer:
             plan.applied,
             proposed_unix_ms=round(1000 * self._clock.read_unix_time()),
             quorum_age_ms=round(1000 * self.supervisor.quorum_age_seconds),
-            is_rebalance_requested=isinstance(outcome, Checkpoint),
+            is_rebalance_requested=isinstance(outcome, Checkpoint) and not keeps_layout,
             leaving=plan.leaving,
-            # A server that leaves with this decision may be one of the keepers.
-            stored=()
-            if collect_indices(plan.applied) & epoch.registry.servers
-            else self._folds.list_sums(self._prover.restarted),
+            stored=sums,
             accepted_removals=plan.accepted,
             join_nonces=nonces,
             key_orders=self._changes.key_orders,
@@ -412,16 +470,33 @@ class Proposer:
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_accept(leader)
 
-    def _select_outcome(self, fleet: FleetState) -> Abort | Checkpoint | None:
-        if (checkpoint := self.supervisor.build_checkpoint(self._returned.peers)) is not None:
-            return checkpoint
+    def _select_outcome(self, fleet: FleetState, ledger: Ledger) -> Abort | Checkpoint | None:
+        if self._aborts.is_confirmed:
+            return self._aborts.build_abort(ledger, fleet.reachable)
+        servers = self._returned.peers | (self._prover.wiped & self._epoch.registry.servers)
+        if (checkpoint := self.supervisor.build_checkpoint(servers)) is not None:
+            recovered = self._released.build_batches(
+                fleet.evidence.inventory, checkpoint.batch.voters
+            )
+            return replace(checkpoint, recovered=recovered)
         if (abort := self._aborts.find_abort(fleet)) is not None:
-            return self._aborts.confirm_abort(abort, fleet)
-        self._checkpoints.check_causes(fleet)
+            self._aborts.confirm_abort(abort, fleet)
+        else:
+            self._checkpoints.check_causes(fleet, self._has_recoverable_votes())
         return None
 
+    def _restrict_to_layout(self, responders: PeerSet) -> PeerSet:
+        """Return the layout's peers among `responders`, unless those cannot run a height."""
+        registry = self._epoch.registry
+        peers = responders & (self._epoch.layout.reachable - self.supervisor.unreachable)
+        has_quorum = len(peers) >= registry.compute_decision_quorum(self._settings)
+        return peers if has_quorum and peers & registry.servers else responders
+
     def _describe_fleet(self, leader: Leader, reachable: PeerSet) -> FleetState:
-        return FleetState(reachable, leader.promised, self._evidence)
+        has_enough_votes = self.supervisor.has_enough_votes
+        return FleetState(
+            reachable, leader.promised, self._evidence, has_enough_votes=has_enough_votes
+        )
 
     def _announce_decision(self, entry: bytes) -> None:
         self._leader = None

@@ -29,13 +29,14 @@ from tallynet.protocol.records.progress import (
 )
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.roles.proposer.blocked_leaders import BlockedLeaders
-from tallynet.protocol.roles.proposer.loss_reports import LossReports
+from tallynet.protocol.roles.proposer.loss_reports import LossKind, LossReports
 from tallynet.protocol.roles.proposer.participation_target import ParticipationTarget
 from tallynet.protocol.roles.proposer.quorum_estimator import QuorumEstimator
 from tallynet.protocol.roles.proposer.tally_timeout import describe_tally_timeout
 from tallynet.protocol.services.routing.cell_reports import merge_reports
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.height_states import HeightState
+from tallynet.protocol.services.tallying.task_output import Output
 from tallynet.tally.labels import encode_labels
 from tallynet.tally.vector import compute_vector_digest
 
@@ -89,11 +90,12 @@ class Supervisor:
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
         self._phase = Phase.IDLE
         self._checkpoint_time = math.inf  # since when the cells are closing for one
+        self._adoption_deadline = -math.inf  # for the decision of the proposer that has closed them
         self._early_close_time = math.inf  # since when a cell is closed without enough votes
         self._start_times = dict.fromkeys(Phase, math.inf)
         self._shared = NO_PEERS  # the suspicions that the tasks were last given
         self._progress: Progress | None = None  # as last sent to the cells
-        self.losses = LossReports(environment, registry.acceptors)
+        self.losses = LossReports(environment, self._epoch)
         self.blocked_leaders = BlockedLeaders(environment, detector, self._epoch)
         self._progress_time = self._sharing_time = -math.inf
         self._poll_time = math.inf  # since when polls find a quorum that the reports deny
@@ -138,6 +140,25 @@ class Supervisor:
     @property
     def is_checkpointing(self) -> bool:
         return self._checkpoint_time < math.inf
+
+    @property
+    def closing_time(self) -> float:
+        """Since when the cells are closing for the tally."""
+        return self._start_times[Phase.DRAINING]
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether every cell that can commit has closed."""
+        return not self._find_open_cells() - self.blocked_cells
+
+    @property
+    def awaits_storage(self) -> bool:
+        """Whether the closed round has long been waiting for servers to store or supply a sum."""
+        deadline = self._start_times[Phase.TALLYING] + self._timing.abort_timeout_seconds
+        return self._clock.now > deadline and bool(
+            self.losses.list_proven_losses(LossKind.SUM)
+            or (self._epoch.ledger.has_recovered_batch and self._has_tally())
+        )
 
     @property
     def delays_votes(self) -> bool:
@@ -209,17 +230,23 @@ class Supervisor:
         self.store_quorum_time(report.quorum_time)
         if report.is_voting or report.closed_set_checksums:
             self._enter_phase(Phase.VOTING)
-        if report.is_checkpoint:
+        if report.is_checkpoint and not self.is_checkpointing:
+            # Another proposer may be about to abort, for a cause that this one cannot observe.
+            self._adoption_deadline = self._clock.now + self._timing.abort_timeout_seconds
             self._adopt_checkpoint()
-        if not self._find_open_cells():
+        if not self._find_open_cells() and self._phase < Phase.TALLYING:
             self._handle_last_close()
 
     def begin_checkpoint(self) -> None:
-        """Close all cells, unless they are closed for the tally already."""
-        if self._phase < Phase.TALLYING:
-            self._enter_phase(Phase.VOTING)
-            self._checkpoint_time = min(self._checkpoint_time, self._clock.now)
-            self._clock.schedule_check(self._clock.now)
+        """Close all cells, without ending the round. An abort keeps those that close."""
+        self._enter_phase(Phase.VOTING)
+        self._checkpoint_time = min(self._checkpoint_time, self._clock.now)
+        self._clock.schedule_check(self._clock.now)
+
+    def build_batch(self) -> Batch:
+        """Return the closed cells' checksums, with the voters that any cell has admitted."""
+        checksums = dict(sorted(self._report.closed_set_checksums.items()))
+        return Batch(self._epoch.height, self._report.admitted, checksums)
 
     def store_quorum_time(self, time: float | None) -> None:
         """Note what a proposer has announced, since this peer may succeed it or inform the next."""
@@ -248,27 +275,22 @@ class Supervisor:
         """Return the outcome, once all cells have closed for it."""
         if not self.is_checkpointing or self._find_open_cells():
             return None
-        report, start_time = self._report, self._start_times[Phase.AWAITING_STRAGGLERS]
-        checksums = dict(sorted(report.closed_set_checksums.items()))
+        if not self._clock.check_deadline(self._adoption_deadline):
+            return None
+        start_time = self._start_times[Phase.AWAITING_STRAGGLERS]
         seconds = self._epoch.earlier_straggler_seconds + max(0.0, self._clock.now - start_time)
         return Checkpoint(
-            Batch(self._epoch.height, report.admitted, checksums),
+            self.build_batch(),
             returned_servers=returned_servers,
             straggler_age_ms=round(1000 * seconds),
         )
 
     def build_final(self) -> tuple[Final, bytes] | None:
         """Return the outcome and the encoded labels, once they cover exactly the closed sets."""
-        output = self._height_state.runner.get_output(self._epoch.graph.root)
-        if output is None or output.labels is None or self._phase is not Phase.TALLYING:
+        if (output := self._get_tally()) is None or output.labels is None:
             return None
         checksums = self._report.closed_set_checksums
         closed_set_checksums = tuple(checksums[index] for index in sorted(checksums))
-        if (output.voter_count, output.closed_set_checksum) != (
-            len(self.admitted),
-            combine_checksums(closed_set_checksums),
-        ):
-            return None
         final = Final(
             self.admitted,
             compute_vector_digest(output.labels.vector),
@@ -278,6 +300,16 @@ class Supervisor:
         )
         return final, encode_labels(output.labels, self._height_state.codec)
 
+    def _get_tally(self) -> Output | None:
+        output = self._height_state.runner.get_output(self._epoch.graph.root)
+        if output is None or self._phase is not Phase.TALLYING:
+            return None
+        expected = (
+            len(self.admitted),
+            combine_checksums(self._report.closed_set_checksums.values()),
+        )
+        return output if (output.voter_count, output.closed_set_checksum) == expected else None
+
     def find_abort_cause(self) -> Abort | None:
         """Return why the attempt cannot finish with the peers that are reachable now."""
         if blocked_cells := self.blocked_cells:
@@ -286,12 +318,31 @@ class Supervisor:
         if voters := self._find_required_blocked_voters():
             reason = f"voters that the quorum needs and that reach too few holders: {len(voters)}"
             return Abort(reason, AbortCause.BLOCKED_CELL)
-        if (loss := self.losses.find_proven_loss()[1]) is not None:
-            return Abort(loss, AbortCause.LOST_VOTES)
+        if losses := self.losses.list_proven_losses(LossKind.VOTES):
+            return Abort(losses[-1].describe_votes(), AbortCause.LOST_VOTES)
+        if sum_losses := self.losses.list_proven_losses(LossKind.SUM):
+            reason = "too few keepers of the round's stored sum are reachable"
+            can_drop = self._can_drop_sum(sum_losses[-1].silent_sources)
+            return Abort(reason, AbortCause.LOST_SUM, drops_sum=True) if can_drop else None
+        if self._has_tally():
+            return None  # only a recovery, or the storage of its votes, delays the `Final`
         if self._clock.now > self._start_times[Phase.TALLYING] + self._tally_timeout_seconds:
             reason = describe_tally_timeout(self._tally_timeout_seconds)
             return Abort(reason, AbortCause.TALLY_TIMEOUT)
         return None
+
+    def _can_drop_sum(self, silent_keepers: PeerSet) -> bool:
+        """The votes of sleeping phones are given up only for a proven loss, or for a `Final`."""
+        registry = self._epoch.registry
+        is_proven = not silent_keepers & registry.indices
+        has_quorum = not registry.find_shortfall(self.reachable - silent_keepers, self._settings)
+        return self._epoch.ledger.sum is not None and (
+            is_proven or (has_quorum and self.is_closing)
+        )
+
+    def _has_tally(self) -> bool:
+        is_waiting = bool(self._epoch.ledger.released) and self._phase is Phase.TALLYING
+        return is_waiting and self._get_tally() is not None
 
     def _find_required_blocked_voters(self) -> PeerSet:
         """Another leader of their cell can commit, but they do not reach that one."""
@@ -435,6 +486,11 @@ class Supervisor:
             reason = self._quorum_reason
         elif abort := self.find_abort_cause():
             reason = abort.reason
+        elif self.awaits_storage:
+            reason = (
+                "the round's votes are waiting for a majority of the servers, which must store "
+                "their sum or supply it. Start the unreachable servers, or remove them"
+            )
         elif self._phase is Phase.TALLYING:
             reason = "the votes are being tallied and the result decided"
         elif self.is_checkpointing:

@@ -55,7 +55,8 @@ class ListedVote:
         """The round must list this peer. Repeat the call while it returns `PENDING`."""
         disk, batch = self._disk, self._history.find_batch(round_number, self._index)
         assert batch is not None
-        if (listed_id := disk.read_row(key := Key(Table.ADMISSION, batch.height))) is None:
+        key = Key(Table.ADMISSION, batch.height)
+        if (listed_id := batch.vote_ids.get(self._index) or disk.read_row(key)) is None:
             store = self._states.get_store(batch.height)
             cell = store.get_voter_cell(self._index)
             status = self._freshness.get_acceptor_status(store.epoch.round_height)

@@ -1,7 +1,7 @@
 """Gets this peer's vote admitted at one height, unless the round's ledger lists it.
 
 A process that started during the round may have an old or empty disk, and so have forgotten a
-vector that was acknowledged. It uploads only once its cell's leader has found its slot free.
+vector that was acknowledged. Only the cell's log or the ledger can tell it which one counts.
 """
 
 from collections.abc import Callable
@@ -27,7 +27,6 @@ from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     DispersalRequest,
     RoundStatus,
-    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -78,8 +77,6 @@ class Voter:
         self._retries = detector.create_retries()
         self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
-        self._is_exclusive = False  # whether no other vector than the admitted one can be counted
-        self._is_slot_free = False  # according to the cell's leader
         # The leader that answered last, its session, and until when it is not asked again.
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
@@ -122,8 +119,8 @@ class Voter:
             return self._check_listed_vote(vote)
         is_admitted = is_id_of_vote(self.admitted_id, vote.digest)
         if self._saved is None:
-            if (refusal := self._find_refusal(vote.digest)) is not None:
-                return VoteResult(refusal)
+            if self._has_sent_other_vector(vote.digest):
+                return VoteResult(VoteState.ALREADY_VOTED)
             self._detector.adopt_suspicions(self._absent)
             self._save_vote(vote)
             self.check_timeouts()
@@ -134,7 +131,7 @@ class Voter:
         is_synced = self._is_admission_synced and self._synced_digest == vote.digest
         if is_admitted and is_synced:
             return VoteResult(VoteState.ACKNOWLEDGED, self._epoch.attempt)
-        is_displaced = self._is_admission_confirmed and not is_admitted
+        is_displaced = self._is_admission_synced and not is_admitted
         if vote.digest != self._saved.digest or is_displaced:
             return VoteResult(self._classify_other_vector())
         return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
@@ -151,52 +148,30 @@ class Voter:
         return VoteResult(VoteState.PENDING, self._find_earlier_attempt(vote.digest))
 
     @property
-    def _is_admission_confirmed(self) -> bool:
-        """A row of an earlier process does not say whether another vector can be counted."""
-        return self._is_admission_synced and self._is_answered
-
-    @property
     def _is_fresh(self) -> bool:
         """Whether this process has sent every vector that this peer has sent in the round."""
         status = self._freshness.get_acceptor_status(self._epoch.round_height)
         return status is AcceptorStatus.FRESH
 
-    def _may_upload(self, digest: bytes) -> bool:
-        return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(digest))
-
     def _find_earlier_attempt(self, digest: bytes) -> int:
         return self._listed_vote.find_admitted_attempt(self._epoch.aborted_heights, digest)
 
-    def _find_refusal(self, digest: bytes) -> VoteState | None:
-        """A vector that an aborted attempt has admitted keeps the slot, even if it is not found."""
-        heights, reset_height = self._epoch.aborted_heights, self._epoch.reset_height
-        admitted = [
-            height
-            for height in heights
-            if height >= reset_height and self._disk.read_row(Key(Table.ADMISSION, height))
-        ]
+    def _has_sent_other_vector(self, digest: bytes) -> bool:
+        """A vector that an aborted attempt has admitted keeps the slot: it may yet be recovered."""
         if self._find_earlier_attempt(digest):
-            return None
-        if not admitted:  # holders may carry a saved vote over although its slices are damaged
-            saved = read_saved_vote(self._disk, self._epoch.round_number)
-            is_other = saved is not None and saved.height >= reset_height and saved.digest != digest
-            return VoteState.ALREADY_VOTED if is_other and self._is_fresh else None
-        # An attempt before those may have admitted `digest` from a disk that is lost.
-        is_certain = self._is_fresh or admitted[0] == heights.start
-        return VoteState.ALREADY_VOTED if is_certain else VoteState.UNKNOWN
+            return False
+        reset_height = self._epoch.reset_height  # no earlier vote can be decoded
+        heights = (height for height in self._epoch.aborted_heights if height >= reset_height)
+        if any(self._disk.read_row(Key(Table.ADMISSION, height)) for height in heights):
+            return True
+        saved = read_saved_vote(self._disk, self._epoch.round_number)  # its slices may be damaged
+        is_other = saved is not None and saved.height >= reset_height and saved.digest != digest
+        return is_other and self._is_fresh
 
     def _classify_other_vector(self) -> VoteState:
         """An earlier process may have sent that vector, and its disk may be lost or old."""
-        if self._is_fresh or (self._is_admission_synced and self._is_exclusive):
-            return VoteState.ALREADY_VOTED
-        if not self._is_admission_confirmed:
-            return VoteState.CATCHING_UP
-        if self._answer is not None:  # more holders may have the admission by the next request
-            leader, session, reminder_time = self._answer
-            time = self._clock.now + self._timing.retry_delay_seconds
-            self._answer = (leader, session, min(time, reminder_time))
-            self._clock.schedule_check(time)
-        return VoteState.UNKNOWN
+        is_certain = self._is_fresh or self._is_admission_synced
+        return VoteState.ALREADY_VOTED if is_certain else VoteState.CATCHING_UP
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent, self._view_time = absent, self._clock.now
@@ -218,7 +193,6 @@ class Voter:
                 self._disk.write_row(key, admission.vote_id)
             self._disk.call_after_sync(self._handle_admission_sync)
         self._is_answered, self.admitted_id = True, admission.vote_id or self.admitted_id
-        self._is_exclusive |= admission.is_exclusive and admission.vote_id is not None
         if not admission.is_backup:
             reminder_time = self._clock.now + self._timing.reminder_interval_seconds
             self._answer = (sender, self._detector.get_session(sender), reminder_time)
@@ -228,15 +202,11 @@ class Voter:
         if saved and vote_id is not None and not is_id_of_vote(vote_id, saved.digest):
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
 
-    def handle_free_slot(self, sender: int, _: SlotFree) -> None:
-        self._is_slot_free = True
-        self._clock.schedule_check(self._clock.now)
-
     def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
         if self._saved is None:
             self._outbox.send_message(sender, UploadRequest(self._epoch.height, is_own=True))
         elif request.vote_id == get_vote_id(self._saved.digest):
-            self._should_disperse = self._is_slot_free = True
+            self._should_disperse = True
             self._uploader.handle_dispersal_request(sender, request)
             self._clock.schedule_check(self._clock.now)
 
@@ -269,7 +239,7 @@ class Voter:
         if self._uploader.is_blocked and not self._is_answered and leader != self._index:
             # As a leader, it tells the proposer which holders it misses.
             self._request_admission(self._index, self._index, digest)
-        if self._should_disperse and not self._is_answered and self._may_upload(digest):
+        if self._should_disperse and not self._is_answered:
             self._uploader.ensure_upload(get_vote_id(digest), self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:
@@ -296,7 +266,6 @@ class Voter:
                 self._epoch.height,
                 get_vote_id(digest),
                 self._get_measured_uplink(),
-                is_slot_unknown=not self._may_upload(digest),
                 vote_bytes=sum(map(len, self._saved.slices)) if self._saved else 0,
             )
             self._outbox.send_message(leader, request)

@@ -107,7 +107,11 @@ class BlobWriter:
         if writes and not (
             self._gate.check_gate() and self._clock.check_deadline(self._resume_time)
         ):
-            writes = [write for write in writes if write.is_urgent]
+            epoch = self._history.epoch
+            awaited_round = epoch.round_number if epoch.ledger.has_recovered_batch else None
+            writes = [
+                item for item in writes if item.is_urgent or item.round_number == awaited_round
+            ]
         free_bytes = WINDOW_BYTES
         for write in writes:
             self._clock.schedule_tick()

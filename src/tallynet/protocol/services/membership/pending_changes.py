@@ -7,6 +7,7 @@ from typing import NamedTuple
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.chain.history import History
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.genesis import Member
@@ -49,7 +50,7 @@ class PendingChanges:
     the proposer in the router's tree.
     """
 
-    def __init__(self, environment: Environment, history: History) -> None:
+    def __init__(self, environment: Environment, history: History, released: ReleasedVotes) -> None:
         epoch = history.epoch
         self._request_time = math.inf  # since when the requested changes have waited
         self.removal_time = -math.inf  # of the last change to the requested removals
@@ -61,7 +62,7 @@ class PendingChanges:
         self._height = epoch.height
         self._registry = epoch.registry
         self._accepted_peers = PeerSet.from_indices(history.keyring.accepted_removals)
-        self._policy = RemovalPolicy(self._settings, history)
+        self._policy = RemovalPolicy(self._settings, history, released)
         self._accepted_time = math.inf  # since when the accepted removals have waited
         if history.keyring.accepted_removals and (
             environment.identity.index in epoch.layout.iterate_proposers(epoch.height)
@@ -140,11 +141,15 @@ class PendingChanges:
 
     def _plan_changes(self, fleet: FleetState, batches: list[RequestedBatch]) -> Changes:
         now, removals = self._clock.now, {r.index for batch in batches for r in batch.removals}
+        keeps_quorum = fleet.has_enough_votes and not fleet.is_final
         joins = self._limit_joins(
             [
                 join
                 for index, join in sorted(self._joins.items())
-                if now < join.expiry and join.forwarder in fleet.reachable and index not in removals
+                if now < join.expiry
+                and join.forwarder in fleet.reachable
+                and index not in removals
+                and (join.member.is_dialable or not keeps_quorum)
             ][:MAX_JOINS_PER_DECISION],
             fleet,
         )

@@ -18,12 +18,12 @@ from tallynet.formatting import format_count, format_peers
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.chain.recent_removals import RecentRemovals, count_recent_removals
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.genesis import Member, Removal, Settings
 from tallynet.protocol.messages.membership import Verdict
 from tallynet.protocol.placement.placement import count_required_fragments
 from tallynet.protocol.records.handover import HandoverEvidence, format_ranges
 from tallynet.protocol.records.registry import compute_share
-from tallynet.protocol.services.membership.carry_evidence import CarryEvidence
 from tallynet.protocol.services.membership.requested_batches import RequestedBatch
 
 CONFIRMATION_COMMAND = "`tallynet membership revoke --confirm-loss`"
@@ -38,6 +38,7 @@ class FleetState(NamedTuple):
     responders: Responders
     evidence: HandoverEvidence
     is_final: bool = False  # whether the decision ends the round
+    has_enough_votes: bool = False  # only a server then joins before the `Final`
 
 
 class RemovalPlan(NamedTuple):
@@ -87,10 +88,10 @@ def merge_removals(removals: Iterable[Removal]) -> dict[int, Removal]:
 class RemovalPolicy:
     """It is valid for the height at which it is created."""
 
-    def __init__(self, settings: Settings, history: History) -> None:
+    def __init__(self, settings: Settings, history: History, released: ReleasedVotes) -> None:
         self._settings = settings
         self._history = history
-        self._carry = CarryEvidence(history)
+        self._released = released
         self._epoch = history.epoch
         self._registry = history.epoch.registry
         self._accepted = history.keyring.accepted_removals
@@ -198,13 +199,27 @@ class RemovalPolicy:
         handed_over = NO_PEERS
         if self._has_enough_keepers(responders - evidence.taking_over):
             handed_over = pending - self._servers
-            is_carried = fleet.is_final or self._carry.is_carried(pending, responders, evidence)
-            if is_carried and self._has_most_servers(self._keepers & responders, pending):
+            is_recovered = fleet.is_final or not self._needs_recovery(pending, fleet)
+            if is_recovered and self._has_most_servers(self._keepers & responders, pending):
                 handed_over |= self._select_non_holders(pending, responders)
         if (self._keepers & responders) - evidence.lacking_labels:
             return handed_over | (pending - self._servers)
         # No server has all labels, and any peer can have the last copy of the others.
         return handed_over & evidence.lacking_labels
+
+    def _needs_recovery(self, pending: PeerSet, fleet: FleetState) -> bool:
+        """Return whether a released cell may have a vote that no stored sum has."""
+        return (
+            self._epoch.ledger.has_recovered_batch
+            or bool(self._released.find_recoverable_voters(fleet.evidence.inventory))
+            or self._may_lose_votes(pending, fleet)
+        )
+
+    def _may_lose_votes(self, pending: PeerSet, fleet: FleetState) -> bool:
+        responders, evidence = fleet.responders.members, fleet.evidence
+        return self._released.blocks_removal(
+            pending, responders, evidence.inventory, evidence.lacking_logs
+        )
 
     def _select_non_holders(self, pending: PeerSet, responders: PeerSet) -> PeerSet:
         """Return the leaving servers that can have no vote of the open attempt."""
@@ -322,6 +337,6 @@ class RemovalPolicy:
             losses.append("any copy of the labels that no server has")
         if evidence.blocked_tallies:
             losses.append(f"the tallies of {format_ranges(evidence.blocked_tallies)}")
-        if self._carry.is_blocked(pending, fleet.responders.members, evidence):
+        if self._may_lose_votes(pending, fleet):
             losses.append(f"any votes that they hold for the open round {self._epoch.round_number}")
         return losses

@@ -12,6 +12,7 @@ from tallynet.protocol.chain.current_keepers import are_receipts_reliable
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.records.batch import Sum
+from tallynet.protocol.records.decision import Checkpoint
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.services.tallying.height_states import HeightStates
@@ -72,9 +73,13 @@ class FoldDriver:
     def demand_open_sum(self) -> None:
         """Have the open round's batches stored. Repeat the call until a decision records them.
 
-        A fold that spans a checkpoint goes on with the batches that it began with.
+        A fold that spans a checkpoint goes on with the batches that it began with, unless that has
+        recovered votes: no `Final` is valid until a sum has them.
         """
         height, states = self._open_height, self._height_states
+        outcome = self._history.get_decision(self._history.height - 1).outcome
+        if isinstance(outcome, Checkpoint) and outcome.recovered:
+            height = None
         if height is None or self._clock.now > self._open_expiry or not states.needs_fold(height):
             height = self._history.height - 1 if self._history.epoch.ledger.batches else None
         self._open_height = height

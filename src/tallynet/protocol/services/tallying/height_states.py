@@ -12,7 +12,6 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk, EmptyStorage
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.messages.base import TallyMessage
 from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
@@ -26,7 +25,7 @@ from tallynet.protocol.messages.tallying import (
     TaskResult,
 )
 from tallynet.protocol.records.batch import Batch
-from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.cell_log import Admissions
 from tallynet.protocol.records.decision import Abort, Decision, Final
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.permission import TallyPermission
@@ -74,7 +73,6 @@ class HeightStates:
         self,
         environment: Environment,
         detector: FailureDetector,
-        tunnels: Tunnels,
         disk: Disk,
         random: Random,
         history: History,
@@ -86,7 +84,6 @@ class HeightStates:
         self._clock = environment.clock
         self._timing = environment.identity.timing
         self._detector = detector
-        self._tunnels = tunnels
         self._disk = disk
         self._random = random
         self._history = history
@@ -105,8 +102,6 @@ class HeightStates:
         self._expiries: dict[int, float] = {}
         # By (height, cell index): the ids of a lost closed set that its voters have sent so far.
         self._collected_ids: dict[tuple[int, int], Admissions] = {}
-        # By aborted height of the open round. An entry outlives the store and its fragments.
-        self._stored_ids: dict[int, dict[int, list[VoteId]]] = {}
 
     def create_empty_states(self) -> "HeightStates":
         """Return states without any stored vote, which therefore need no labels."""
@@ -114,7 +109,6 @@ class HeightStates:
         return HeightStates(
             self._environment,
             self._detector,
-            self._tunnels,
             Disk(EmptyStorage()),
             self._random,
             self._history,
@@ -140,7 +134,7 @@ class HeightStates:
             if (codec := self._fetch_codec(store.epoch)) is None:
                 return None
             reconstruction = FragmentReconstruction(
-                self._environment, self._detector, self._tunnels, self._disk, store, codec
+                self._environment, self._detector, self._disk, store, codec
             )
             if height not in self._counts:
                 self._counts[height] = HeightCounts(
@@ -199,16 +193,6 @@ class HeightStates:
             else runner.read_rows(start, stop, final.tally_digest, permission)
         )
 
-    def load_stored_ids(self, height: int) -> dict[int, list[VoteId]]:
-        """Return the ids of the votes with a fragment at an aborted `height`, by voter.
-
-        Only a loaded store changes them, so the fragments are read from the disk at most once.
-        """
-        if height not in self._stored_ids or height in self._stores:
-            store = self._stores.get(height) or self.get_store(height)  # renews no lease
-            self._stored_ids[height] = _index_vote_ids(store)
-        return self._stored_ids[height]
-
     def list_reported_losses(self) -> list[int]:
         """Return the heights at which a read of this peer waits for an input that is lost."""
         return [
@@ -219,8 +203,6 @@ class HeightStates:
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:
-            if height in self._stored_ids:
-                self._stored_ids[height] = _index_vote_ids(store)
             store.close()
             del self._expiries[height]
         if (counts := self._counts.pop(height, None)) is not None:
@@ -347,8 +329,6 @@ class HeightStates:
 
     def _discard_expired_ids(self) -> None:
         history = self._history
-        for height in self._stored_ids.keys() - history.epoch.aborted_heights:
-            del self._stored_ids[height]
         for height, cell_index in list(self._collected_ids):
             if height < history.get_last_height(history.first_retained_round):
                 del self._collected_ids[height, cell_index]
@@ -365,13 +345,6 @@ class HeightStates:
         heights.sort(key=self._expiries.__getitem__)
         for height in heights[:-MAX_FINISHED_HEIGHT_COUNT]:
             self.unload_height(height)
-
-
-def _index_vote_ids(store: VoteStore) -> dict[int, list[VoteId]]:
-    ids_by_voter: dict[int, list[VoteId]] = {}
-    for voter, vote_id in store.fragments:
-        ids_by_voter.setdefault(voter, []).append(vote_id)
-    return ids_by_voter
 
 
 def _dispatch_to_runner(runner: TaskRunner, sender: int, message: TallyMessage) -> None:

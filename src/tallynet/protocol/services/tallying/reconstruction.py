@@ -22,7 +22,6 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.refusals import Refusals
 from tallynet.protocol.environment.retries import Retries
-from tallynet.protocol.environment.tunnels import Tunnels
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.tallying import (
@@ -78,7 +77,6 @@ class FragmentReconstruction:
         self,
         environment: Environment,
         detector: FailureDetector,
-        tunnels: Tunnels,
         disk: Disk,
         store: VoteStore,
         codec: VectorCodec,
@@ -88,7 +86,6 @@ class FragmentReconstruction:
         self._index = environment.identity.index
         self._timing = environment.identity.timing
         self._detector = detector
-        self._tunnels = tunnels
         self._disk = disk
         self._epoch = store.epoch
         self._store = store
@@ -104,10 +101,6 @@ class FragmentReconstruction:
     @property
     def is_finished(self) -> bool:
         return all(rebuild.vote is not None for rebuild in self._rebuilds.values())
-
-    @property
-    def _is_aborted(self) -> bool:
-        return self._epoch.height < self._store.current_height and not self._store.custody.is_listed
 
     def add_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
         """Keep a vote that this peer disperses, so that it need not be rebuilt."""
@@ -234,7 +227,7 @@ class FragmentReconstruction:
     def _convert_slices(
         self, cell: Cell, vote_id: VoteId, slices: list[bytes]
     ) -> list[bytes] | None:
-        """A vote that holders have carried over is saved with the slices of another attempt."""
+        """The voter may have saved its vote with the slices of another height."""
         if (vector := decode_vote(self._codec, slices, vote_id)) is None:
             return None
         if len(slices) == cell.slice_count:
@@ -289,8 +282,7 @@ class FragmentReconstruction:
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
         height = self._epoch.height
-        is_current = height == self._store.current_height
-        if is_current and rebuild.vote is None and rebuild.silent_sources is not None:
+        if rebuild.vote is None and rebuild.silent_sources is not None:
             owners = self._find_unheard_owners(rebuild)
             # A voter that is reachable is asked by the requester, and reports its own failure.
             if rebuild.voter not in owners or not self._detector.watch_peer(rebuild.voter):
@@ -318,31 +310,18 @@ class FragmentReconstruction:
             if pending:
                 self._clock.schedule_tick()
                 return
-        unanswered = rebuild.cell.rule.members - PeerSet.from_indices(rebuild.answered)
-        if self._is_aborted and self._tunnels.probe_servers(unanswered):
-            self._clock.schedule_tick()
-        else:
-            self._handle_failure(rebuild)
-
-    def _watch_source(self, peer: int) -> bool:
-        """Return whether `peer` is reachable. Only a carry-over uses tunnels."""
-        return self._detector.watch_peer(peer) or (
-            self._is_aborted and self._tunnels.watch_tunnel(peer)
-        )
+        self._handle_failure(rebuild)
 
     def _select_holders(self, rebuild: Rebuild, sources: Iterable[int]) -> list[int]:
         """Return those to ask: as many as are needed and a few more, and one for each late one."""
         spare_count, timeout = SPARE_FRAGMENT_COUNT, self._detector.hedge_timeout_seconds
         if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
             spare_count = min(spare_count, math.ceil(rebuild.cell.slice_count / spare_count))
-        elif self._is_aborted:
-            # A carry-over rebuilds every vote, so spare fragments would saturate thin links.
-            spare_count, timeout = 0, self._timing.max_request_gap_seconds
         needed_count = rebuild.cell.slice_count + spare_count
         needed_count -= len(rebuild.fragments)
         needed_count, pending = max(needed_count, spare_count, 1), []
         for peer in dict.fromkeys(sources):
-            if peer not in rebuild.answered and self._watch_source(peer):
+            if peer not in rebuild.answered and self._detector.watch_peer(peer):
                 pending.append(peer)
                 request_time = rebuild.request_times.get(peer, self._clock.now)
                 delay = self._detector.delays.get_delay(peer)

@@ -594,6 +594,10 @@ class TaskRunner:
         job.unstored_blobs = [data for data in blobs if not self._blobs.store_blob(number, data)]
         if not job.unstored_blobs:
             self._finish_job(job, job.unstored_output)
+            return
+        servers = self._epoch.registry.servers
+        if 2 * len(silent := servers & self._detector.suspected) >= len(servers):
+            self._refuse_if_inconclusive(job, silent)  # another executor may reach more keepers
 
     def _finish_job(self, job: _Job, output: Output | None) -> None:
         job.output = output

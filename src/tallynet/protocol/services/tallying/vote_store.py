@@ -333,10 +333,18 @@ class VoteStore:
         self._fetches.check_timeouts()
         self._collectors = {i: item for i, item in self._collectors.items() if i in self._fetches}
         for cell_index, fetch in list(self._fetches.items()):
-            if fetch.silent_sources is not None and self._is_retained:
+            if (
+                fetch.silent_sources is not None
+                and self._is_retained
+                and self._has_checksum(cell_index)
+            ):
                 self._rebuild_closed_set(cell_index)
             else:
                 self._collectors.pop(cell_index, None)
+
+    def _has_checksum(self, cell_index: int) -> bool:
+        batch = self.custody.read_batch()
+        return batch is not None and cell_index in batch.closed_set_checksums
 
     def _rebuild_closed_set(self, cell_index: int) -> None:
         if cell_index not in self._collectors:
@@ -400,7 +408,8 @@ class VoteStore:
         return None
 
     def _contradicts_decision(self, cell_index: int, closed_set: Admissions) -> bool:
-        if (batch := self.custody.read_batch()) is None:
+        batch = self.custody.read_batch()
+        if batch is None or cell_index not in batch.closed_set_checksums:
             return False
         if batch.closed_set_checksums[cell_index] == compute_closed_set_checksum(closed_set):
             return False

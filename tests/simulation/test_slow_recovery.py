@@ -10,16 +10,18 @@ from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
 from tests.simulation.support import (
+    PROMPT_CHANGES,
+    abort_attempt,
     admit_votes,
+    cut_links,
     get_status,
     list_abort_reasons,
-    list_checkpoints,
     request_checkpoint,
     run_round,
+    start_fleet,
     start_peers,
     submit_votes,
 )
-from tests.simulation.test_carry_over import TIMING, abort_attempt, cut_links, start_fleet
 
 UPLINK_KBPS = 512
 VOTE_BYTES = 94_000
@@ -32,7 +34,7 @@ def test_round_waits_for_a_carry_over_that_takes_minutes(are_voters_offline):
         Settings(probe_count=50_000, class_count=32_000, straggler_timeout_seconds=1.0), members
     )
     links = (LinkClass(1, UPLINK_KBPS, 20_000, 10),)
-    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=TIMING, links=links))
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=PROMPT_CHANGES, links=links))
     servers, early_phones, late_phones = range(5), range(5, 23), range(23, 45)
     start_peers(simulation, range(45))
     for phone in early_phones:
@@ -97,7 +99,7 @@ def test_repeated_membership_changes_do_not_restart_a_carry_over(change):
     members = [build_member(i, 64, is_intermittent=i >= 3) for i in range(23)]
     genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
     links = (LinkClass(1, 64, 20_000, 10),)
-    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=TIMING, links=links))
+    simulation = Simulation(Scenario(seed=0, genesis=genesis, timing=PROMPT_CHANGES, links=links))
     early_phones, late_phones = range(3, 16), range(16, 23)
     start_peers(simulation, range(23))
     for phone in early_phones:
@@ -131,4 +133,4 @@ def test_leader_that_cannot_commit_delays_no_membership_change(rank):
 
     request_checkpoint(simulation, proposer)
 
-    assert (len(list_abort_reasons(simulation)), len(list_checkpoints(simulation))) == (1, 1)
+    assert simulation.chain.decisions[-1].removals and len(list_abort_reasons(simulation)) == 1

@@ -1,52 +1,37 @@
-"""An acknowledged vector survives an abort, and no silence is taken for a loss."""
+"""An abort releases few votes, recovers those that it can, and takes no silence for a loss."""
 
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import VoteState
 from tallynet.protocol.messages.cell_log import CellClosed, CellRequest
-from tallynet.protocol.messages.dispersal import EvidenceReply, StoreFragments
+from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
-from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
-from tallynet.simulation.network import Cut
 from tallynet.simulation.reference import hash_integers
-from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
+    PROMPT_CHANGES,
     TIMEOUT_SECONDS,
     abort_attempt,
     admit_votes,
     count_sent_messages,
+    cut_links,
     deliver_message,
     get_status,
     list_abort_reasons,
+    poll_vote,
+    remove_lost_servers,
+    request_checkpoint,
     run_round,
+    start_fleet,
     start_network,
     start_peers,
     submit_votes,
+    wait_for_answer,
 )
-from tests.simulation.test_repeated_votes import FIRST, SECOND, poll_vote, wait_for_answer
-
-TIMING = Timing(measurement_interval_seconds=0, membership_delay_seconds=1)
-
-
-def start_fleet(server_count, phone_count, outbound_only_count=0, **settings):
-    """Return a simulation, its servers and its intermittent peers, which have the last indices."""
-    first_phone = server_count + outbound_only_count
-    members = [
-        build_member(i, accepts_inbound=i < server_count, is_intermittent=i >= first_phone)
-        for i in range(first_phone + phone_count)
-    ]
-    simulation = start_network(members, TIMING, **settings)
-    return simulation, list(range(server_count)), list(range(first_phone, len(members)))
-
-
-def cut_links(simulation, sources, destinations):
-    cut = Cut(PeerSet.from_indices(sources), PeerSet.from_indices(destinations))
-    simulation.network.cuts.append(cut)
-    return cut
+from tests.simulation.test_repeated_votes import FIRST, SECOND
 
 
 def get_id(values):
@@ -134,19 +119,17 @@ def test_refused_vector_is_not_carried_over_by_its_only_holder():
     assert run_round(simulation, voters).counted[voter] == get_id(FIRST)
 
 
-def test_vector_is_not_refused_while_a_cut_off_minority_could_carry_it_over():
+def test_logged_vector_is_recovered_although_a_cut_off_minority_has_another():
     simulation, servers, (voter,) = start_fleet(8, 1, outbound_only_count=4)
     status = get_status(simulation, 0)
     minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:3]
     cut = leave_unadmitted_vector(simulation, voter, minority)
-    assert poll_vote(simulation, voter, SECOND) is VoteState.UNKNOWN
-
+    assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
+    simulation.stop_peers([voter])
     simulation.network.remove_cut(cut)
-    simulation.wait_until(
-        lambda: poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED,
-        TIMEOUT_SECONDS,
-        "the refusal",
-    )
+    abort_attempt(simulation, status.cell_leader)
+
+    assert run_round(simulation, range(voter)).counted[voter] == get_id(FIRST)
 
 
 def test_second_vector_does_not_block_the_carry_over_by_holders_without_the_log():
@@ -161,8 +144,10 @@ def test_second_vector_does_not_block_the_carry_over_by_holders_without_the_log(
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([voter, *(set(servers) - set(survivors))])
     simulation.network.remove_cut(cut)
+    submit_votes(simulation, [*survivors, *range(5, 9)])
+    remove_lost_servers(simulation, survivors[0], set(servers) - set(survivors))
 
-    assert run_round(simulation, [*survivors, *range(5, 9)]).counted.get(voter) == get_id(FIRST)
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(FIRST)
 
 
 def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
@@ -180,7 +165,9 @@ def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
 
 
 def test_counting_holder_that_reaches_only_the_proposer_causes_no_abort():
-    simulation = start_network(16, TIMING, holders_per_cell=6, straggler_timeout_seconds=5.0)
+    simulation = start_network(
+        16, PROMPT_CHANGES, holders_per_cell=6, straggler_timeout_seconds=5.0
+    )
     proposer = get_status(simulation, 0).proposer
     cell = next(cell for cell in simulation.chain.epoch.layout.cells if proposer not in cell.voters)
     others = [peer for peer in range(16) if peer != cell.holders[0]]
@@ -201,7 +188,7 @@ def test_reported_loss_causes_an_abort_only_if_the_poll_misses_its_sources(is_so
     report = InputLost(status.height, 1, 0, phones[0], PeerSet.from_indices([source]))
     for _ in range(15):
         deliver_message(simulation, reporter, status.proposer, report)
-        simulation.scheduler.advance_time(TIMING.retry_delay_seconds)
+        simulation.scheduler.advance_time(PROMPT_CHANGES.retry_delay_seconds)
 
     assert len(list_abort_reasons(simulation)) == is_source_stopped
 
@@ -225,30 +212,30 @@ def test_delegate_that_hears_five_of_seven_holders_aborts_no_attempt(monkeypatch
     assert message_counts[CellClosed] and list_abort_reasons(simulation) == []
 
 
-def test_inconclusive_search_is_repeated_long_after_the_carry_timeout():
+def test_recovered_votes_count_after_their_count_has_failed_for_25_minutes():
     simulation, servers, phones = start_fleet(5, 5)
     admit_votes(simulation, phones)
     simulation.stop_peers(phones)
-    simulation.network.lost_types = {EvidenceReply, FragmentsReply}
+    simulation.network.lost_types = {TaskResult, FragmentsReply}
     abort_attempt(simulation, servers[0])
     admit_votes(simulation, servers[:1])
-    simulation.scheduler.advance_time(25 * TIMING.carry_timeout_seconds)
+    simulation.scheduler.advance_time(1_500)
     simulation.network.lost_types = set()
 
     assert set(phones) <= simulation.wait_for_round(1, 150).counted.keys()
 
 
-def test_server_that_keeps_leaving_and_returning_does_not_extend_a_search_for_ever():
+def test_server_that_keeps_leaving_and_returning_does_not_extend_a_recovery_for_ever():
     simulation, servers, phones = start_fleet(7, 2, straggler_timeout_seconds=2.0)
     admit_votes(simulation, phones)
     simulation.stop_peers(phones)
-    simulation.network.lost_types = {EvidenceReply, FragmentsReply}
+    simulation.network.lost_types = {FragmentsReply}
     abort_attempt(simulation, servers[0])
     simulation.wait_for_catch_up(servers, TIMEOUT_SECONDS)
     status = get_status(simulation, 0)
     unstable_peer = max(set(servers) - {status.cell_leader, status.proposer})
     submit_votes(simulation, servers)
-    period_seconds = TIMING.carry_timeout_seconds / 2
+    period_seconds = 30
     for _ in range(6):
         simulation.scheduler.advance_time(period_seconds / 2)
         cut = simulation.cut_off_peers([unstable_peer])
@@ -256,3 +243,71 @@ def test_server_that_keeps_leaving_and_returning_does_not_extend_a_search_for_ev
         simulation.network.remove_cut(cut)
 
     assert simulation.last_final_round == 1
+
+
+def test_lost_cell_of_an_earlier_batch_costs_only_its_own_votes():
+    simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
+    cell = simulation.chain.epoch.layout.get_cell(phones[0])
+    admit_votes(simulation, phones)
+    simulation.network.lost_types = {TaskResult}  # no sum has the batch
+    request_checkpoint(simulation, min(set(servers) - set(cell.holders)))
+    simulation.stop_peers([*phones, *cell.holders])
+    simulation.network.lost_types = set()
+    submit_votes(simulation, set(servers) - set(cell.holders))
+    simulation.wait_until(
+        lambda: simulation.chain.epoch.ledger.released.get(2), TIMEOUT_SECONDS, "the release"
+    )
+
+    ledger = simulation.chain.epoch.ledger
+    assert list(ledger.released[2]) == [cell.index]
+    assert set(phones) - set(ledger.voters) == set(phones) & set(cell.voters)
+
+
+def test_recovered_votes_are_in_no_final_until_most_servers_have_stored_them():
+    simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=7)
+    admit_votes(simulation, [voter])
+    simulation.stop_peers([voter, *servers[2:]])
+    submit_votes(simulation, [*servers[:2], *range(5, voter)])
+    simulation.scheduler.advance_time(600)
+    assert (simulation.last_final_round, len(list_abort_reasons(simulation))) == (0, 1)
+    assert "majority of the servers" in get_status(simulation, 0).progress.reason
+
+    simulation.start_peers(servers[2:3])
+    final_round = simulation.wait_for_round(1, TIMEOUT_SECONDS)
+    assert voter in final_round.counted
+
+
+@pytest.mark.parametrize("has_running_quorum", [True, False])
+def test_unreachable_sum_is_dropped_only_if_the_acceptors_alone_are_a_quorum(has_running_quorum):
+    simulation, servers, phones = start_fleet(3, 2 if has_running_quorum else 14, 9)
+    simulation.stop_peers(servers[2:])
+    admit_votes(simulation, phones[:-1])
+    simulation.stop_peers(phones)
+    request_checkpoint(simulation)
+    simulation.scheduler.advance_time(60)
+    request_checkpoint(simulation)
+    assert simulation.chain.epoch.ledger.sum is not None
+    simulation.stop_peers(servers[:2])
+    simulation.start_peers(servers[2:])
+    submit_votes(simulation, [servers[2], *range(3, 12)])
+    simulation.scheduler.advance_time(200)
+    assert simulation.last_final_round == has_running_quorum
+
+    simulation.start_peers([*servers[:2], *phones])
+    counted = simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
+    assert (phones[0] in counted) != has_running_quorum
+
+
+@pytest.mark.parametrize("delay_seconds", [5.0, 6.0, 6.5, 7.0, 7.5, 8.0, 9.0])
+def test_vote_in_flight_during_an_abort_is_answered(delay_seconds):
+    simulation, servers, phones = start_fleet(7, 20)
+    admit_votes(simulation, phones[:5])
+    simulation.stop_peers(phones[:5])
+    simulation.request_abort(servers[0])
+    simulation.scheduler.advance_time(delay_seconds)
+    submit_votes(simulation, phones[5:6])
+
+    simulation.wait_for_answers(timeout=5)
+    simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
+    assert set(phones[:6]) <= run_round(simulation, [*servers, *phones[6:]]).counted.keys()
+    assert len(list_abort_reasons(simulation)) == 1

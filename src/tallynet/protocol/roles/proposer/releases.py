@@ -1,0 +1,68 @@
+"""Which cells an `Abort` releases: those that cannot be closed or counted, and no other."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.history import History
+from tallynet.protocol.records.batch import Batch, Release
+from tallynet.protocol.records.decision import Abort, AbortCause
+from tallynet.protocol.records.ledger import Ledger, release_batches
+from tallynet.protocol.roles.proposer.loss_reports import Loss
+
+
+def plan_releases(
+    abort: Abort,
+    history: History,
+    ledger: Ledger,
+    closed: Batch,
+    losses: Iterable[Loss],
+    reachable: PeerSet,
+) -> Abort:
+    """`ledger` has the decision's sum, and `closed` the cells of this height that have closed."""
+    abandoned: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
+    if abort.cause in (AbortCause.TALLY_TIMEOUT, AbortCause.LOST_LABELS):  # no cell is singled out
+        # The poll can reach a holder that no executor reaches. Each recovery would then time out.
+        for loss in losses:
+            if loss.voter is not None and _is_recovered(ledger, loss):
+                abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
+        released = (replace(r, abandoned=abandoned[r.height]) for r in release_batches(ledger))
+        return replace(abort, released=tuple(released))
+    epoch = history.epoch
+    cells: dict[int, PeerSet] = defaultdict(PeerSet)  # by height
+    for loss in losses:
+        cells[loss.height] |= PeerSet.from_indices([loss.cell_index])
+        if loss.voter is not None and _is_unreadable(ledger, loss):
+            abandoned[loss.height] |= PeerSet.from_indices([loss.voter])
+    for index in closed.nonempty_cells:  # its count would cause the next abort
+        cell = epoch.layout.cells[index]
+        if len(cell.rule.members & reachable) < cell.slice_count:
+            cells[epoch.height] |= PeerSet.from_indices([index])
+    all_cells = PeerSet.from_range(0, len(epoch.layout.cells))
+    cells[epoch.height] |= all_cells - PeerSet.from_indices(closed.closed_set_checksums)
+    releases = []
+    for height, indices in sorted(cells.items()):
+        if voters := ledger.find_batch_voters(height):
+            voters &= history.load_released_layout(height).collect_voters(indices)
+        if voters or (indices and height == epoch.height):
+            releases.append(Release(height, indices, voters, abandoned[height]))
+    kept, voters = all_cells - cells[epoch.height], NO_PEERS
+    for index in kept:
+        voters |= closed.voters & epoch.layout.cells[index].voters
+    batch = Batch(
+        epoch.height, voters, {index: closed.closed_set_checksums[index] for index in kept}
+    )
+    return replace(abort, batch=batch if kept else None, released=tuple(releases))
+
+
+def _is_unreadable(ledger: Ledger, loss: Loss) -> bool:
+    """Return whether the fragments are corrupt, so that each inventory would show the vote."""
+    return _is_recovered(ledger, loss) or all(peer == loss.voter for peer in loss.silent_sources)
+
+
+def _is_recovered(ledger: Ledger, loss: Loss) -> bool:
+    return any(
+        batch.height == loss.height and loss.voter in batch.vote_ids for batch in ledger.batches
+    )
