@@ -73,3 +73,16 @@ What the tests and seeds found:
 | Joins starved a round on 64 kbit/s links | The checkpoints that a waiting round allows also registered phones, which raised its quorum | Only servers join a round that has enough votes |
 | `first_missing_round` never cleared | Every server judged a released cell by the last decision, which still listed returned holders as absent | Only the proposer reports that, from its poll |
 | A lost vote of a checkpointed batch was noticed only by the tally timeout | A failed rebuild reported only at the current height | It reports for every batch of the open round |
+| Recoveries and tally timeouts alternated for ever | The poll reached a holder through the relay tree, but no executor did | The timeout abandons a recovered vote that an executor has reported as lost |
+| A blocked cell was never replaced | A second proposer saw the cells close for the abort, and won with a checkpoint | A proposer that adopts a checkpoint waits 6 s |
+| A flapping server caused 110 aborts in 30 minutes, not 14 | Each checkpoint for the open sum gave it a role again | That checkpoint keeps the layout |
+
+The deleted tunnels have a [cost](split-servers.md).
+
+## Not done
+
+- The open round's own repair (`log_confirmations`, `log_recovery`, `missed_votes`) remains, although an early fold could replace it.
+- A holder's work for each log entry grows with that log. Only the checkpoint at 2,000 votes a cell bounds it.
+- A tally timeout releases every unsummed batch, so the next poll's inventory has no bound of its own.
+- A proposer with partial links that cannot store the manifest of a recovered round is not replaced.
+- Recovery is tested with tens of votes. A lost cell of 20,000 votes has not been measured.

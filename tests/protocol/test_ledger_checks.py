@@ -32,7 +32,7 @@ def build_final(*voters):
     return Final(build_set(*voters), b"", b"", (0,))
 
 
-def check_outcome(outcome, **fields):
+def build_history():
     """Height 2 is released. Voter 0 is recovered from it, and voter 1 is in the batch of 3."""
     history = History(build_genesis(Settings(), list(map(build_member, range(5)))), Disk(Storage()))
     peers = history.epoch.registry.indices
@@ -42,7 +42,12 @@ def check_outcome(outcome, **fields):
         Checkpoint(build_batch(3, 1), (build_recovered(2, 0),)),
     ):
         history.append_decisions([Decision(*history.epoch.position, earlier, peers)])
-    decision = Decision(*history.epoch.position, outcome, peers, **fields)
+    return history
+
+
+def check_outcome(outcome, **fields):
+    history = build_history()
+    decision = Decision(*history.epoch.position, outcome, history.epoch.registry.indices, **fields)
     check_ledger_changes(history.epoch, decision, history.load_released_layout)
 
 
