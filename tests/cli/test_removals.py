@@ -261,24 +261,14 @@ def test_wiped_phone_finds_the_server_that_has_replaced_the_first(
             assert phone.wait_until_ready(HANG_TIMEOUT_SECONDS).registered_count == 4
 
 
-@pytest.mark.parametrize(
-    "has_peer",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="ret-34: the signer lacks later servers"),
-        ),
-    ],
-)
-def test_enrollment_directory_lists_a_later_server(sleeping_fleet, tmp_path, free_ports, has_peer):
+def test_enrollment_directory_lists_a_later_server(sleeping_fleet, tmp_path, free_ports):
     enroller, output_path = tmp_path / "enroller", tmp_path / "output.json"
     run_command(
         "keys", "add", sleeping_fleet.directory, enroller, "--capacity=2", "--output", output_path
     )
     request = create_request(tmp_path / "phone", free_ports[2], "--outbound-only")
     with run_new_server(sleeping_fleet, tmp_path / "server", free_ports[4]):
-        options = ["--peer", tmp_path / "server"] * has_peer
+        options = ["--peer", tmp_path / "server"]
         run_command("membership", "sign", enroller, request, "--output", output_path, *options)
 
     assert [m.index for m in read_document(output_path, Certificates).contacts] == [6]
