@@ -18,6 +18,7 @@ from tallynet.cluster.manifest import Cluster, load_cluster
 from tallynet.demo.network import find_free_ports
 from tallynet.demo.traffic import TrafficMeter
 from tallynet.learning.learner import Array, RoundLabels, State
+from tallynet.tally.accuracy import ACCURACY_PROBE_COUNT
 
 TALLYNET = [sys.executable, "-m", "tallynet"]
 TIMEOUT_SECONDS = 600
@@ -79,11 +80,15 @@ def _run_cluster(fleet: Fleet, peer_count: int) -> Iterator[Cluster]:
 
 
 def _check_labels(cluster: Cluster, rounds: Iterable[RoundLabels]) -> None:
+    """The in-process voters train no model, so the accuracy probes are left out."""
     clients = [peer.create_client() for peer in cluster.peers]
+    words = slice(-ACCURACY_PROBE_COUNT)
     for number, labels, exponents in rounds:
         if not all(
-            np.array_equal(client.get_labels(number, TIMEOUT_SECONDS), labels)
-            and np.array_equal(client.get_count_exponents(number, TIMEOUT_SECONDS), exponents)
+            np.array_equal(client.get_labels(number, TIMEOUT_SECONDS)[words], labels[words])
+            and np.array_equal(
+                client.get_count_exponents(number, TIMEOUT_SECONDS)[words], exponents[words]
+            )
             for client in clients
         ):
             raise click.ClickException(f"round {number} differs from the in-process tally")
