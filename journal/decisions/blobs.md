@@ -63,6 +63,9 @@ between servers: a keeper that lacks its share says so while it runs, and once i
 At first it fetched 4 blobs at once, and paused three times as long as they had taken. Small blobs consist of round trips, so a new server needed two minutes for 256 of them,
 and a removal missed its limit in the simulator. It now fetches up to 16, and pauses for the time that their bytes take at the peer's declared rate, if that is less.
 
+That fix was incomplete. The number of blobs still followed the duration of the last transfer. When 11 servers became 7, each expected whole copies, got three fragments from
+each source, and so needed three round trips; the number stayed at one, and seed 158 missed the limit for a removal. The number now also follows the bytes of the last transfer.
+
 A leaving server is no keeper, so its successors fetch their shares, and report that in the poll as before. The old rule let a twelfth of all servers be missing,
 which among 1,000 could be every keeper. It now holds for each group.
 

@@ -175,7 +175,8 @@ def test_rounds_whose_labels_phones_bring_back_keep_their_tallies(cluster):
     for path in paths:
         damage_row(path / "state", Key(Table.LABELS, 2))
     run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in SERVERS))
-    assert [attempt.attempt for attempt in clients[0].get_record(4).aborted_attempts] == [1]
+    # They are ready: they have reset the codec or, if the sum was recorded, elected the labels.
+    assert clients[0].get_status().last_final_round == 3
 
     run_command("cluster", "start", cluster.directory, *(f"--peer={i}" for i in PHONES))
     wait_until(lambda: not clients[0].get_status().lost_label_rounds)

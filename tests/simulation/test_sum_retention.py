@@ -10,6 +10,7 @@ from tallynet.protocol.interface import Key, Table, VoteState
 from tallynet.protocol.messages.blobs import BlobReply, BlobRequest
 from tallynet.protocol.messages.tallying import RestoreRequest
 from tallynet.protocol.records import manifest as manifests
+from tallynet.protocol.roles.maintenance import repair_budget
 from tallynet.protocol.services.dispersal.upload_bases import RETENTION_SECONDS
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
@@ -230,6 +231,16 @@ def test_status_names_a_round_until_its_blobs_are_on_the_disk():
     simulation.network.lost_types = set()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     assert sorted(simulation.nodes[0].storage.tables[Table.BLOB]) == list(ROUNDS)
+
+
+def test_repair_of_small_blobs_is_not_paced_by_slow_round_trips(monkeypatch):
+    simulation, counts = start_with_sums(5), []
+    monkeypatch.setattr(repair_budget.RepairBudget, "adjust_scale", lambda *_, **__: None)
+    simulation.hooks.on_send.append(
+        lambda _, __, frame: counts.append(sum(type(m) is BlobRequest for m in frame))
+    )
+    replace_disk(simulation, 0)
+    assert max(counts) > 1
 
 
 def test_row_that_is_damaged_while_its_keeper_runs_is_found_without_a_read(monkeypatch):

@@ -13,6 +13,10 @@ from tallynet.protocol.records.blob import WHOLE_INDEX, covers_indices, encode_b
 from tallynet.protocol.records.manifest import Manifest
 from tallynet.protocol.records.serialization import decode_value
 from tallynet.protocol.roles.maintenance.repair_backfill import Backfill
+from tallynet.protocol.roles.maintenance.repair_budget import (
+    MAX_TRANSFER_SCALE,
+    TARGET_TRANSFER_SECONDS,
+)
 from tallynet.protocol.services.blobs.service import BlobService
 
 
@@ -35,6 +39,7 @@ class SumRepair(Backfill):
         # By round, once it is examined: the fragment indices to store, by blob hash.
         self._missing: dict[int, dict[bytes, tuple[int, ...]]] = {}
         self._requested: list[tuple[int, bytes]] = []  # the blobs of the current transfer
+        self._transfer_count = 1  # of the blobs in the next transfer
         self._damage_count = 0
         self.handle_decisions()
 
@@ -67,14 +72,18 @@ class SumRepair(Backfill):
     def _fetch_round(self, number: int) -> None:
         missing = self._get_missing_shares(number) if number in self._sums else {}
         if not self._requested:
-            self._requested = [(number, item) for item in missing][: int(self._budget.scale)]
+            self._requested = [(number, item) for item in missing][: self._transfer_count]
         fetched = {key: self._blobs.fetch_blob(*key) for key in self._requested}
         if not fetched or None in fetched.values():
             return
         byte_count = sum(len(data or b"") for data in fetched.values())
-        self._budget.adjust_scale(is_full=len(fetched) == int(self._budget.scale))
+        link_seconds = estimate_upload_seconds(self._certificate, max(1, byte_count))
+        self._budget.adjust_scale(is_full=len(fetched) >= int(self._budget.scale))
+        # Small blobs take round trips and no bandwidth, however long their transfer has lasted.
+        small_count = len(fetched) * TARGET_TRANSFER_SECONDS / link_seconds
+        self._transfer_count = int(min(max(self._budget.scale, small_count), MAX_TRANSFER_SCALE))
         self._end_transfer(number)
-        self._continue_round(number, estimate_upload_seconds(self._certificate, byte_count))
+        self._continue_round(number, link_seconds)
 
     def _get_silent_sources(self, number: int) -> PeerSet | None:
         failures = (self._blobs.get_silent_sources(*key) for key in self._requested)
