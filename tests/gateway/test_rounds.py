@@ -389,6 +389,30 @@ def test_vote_ids_outlast_checkpoints_and_stored_sums(monkeypatch):
     assert all(item.vote_id != NO_VOTE_ID for item in fleet.confirm_result(fleet.phones, 1))
 
 
+def test_participation_has_the_counted_vote_id_after_an_abort_has_released_another():
+    fleet = Fleet(server_count=15, phone_count=45, listed=range(15), holders_per_cell=3)
+    simulation = fleet.simulation
+    cell = simulation.chain.epoch.layout.cells[-1]
+    phone = next(phone for phone in fleet.phones if phone.index in cell.voters)
+    others = [item for item in fleet.phones if item is not phone]
+    servers = [server for server in fleet.servers if server not in cell.holders]
+    (released,) = fleet.submit_votes([phone], 1)
+    request_checkpoint(simulation)
+    simulation.stop_peers(cell.holders)
+    fleet.send_with_failover(others, lambda p: fleet.build_vote(p, 1), servers)
+    fleet.wait_until(lambda: simulation.chain.epoch.attempt > 1, 600)
+    fleet.advance_time(3)
+    (reply,) = fleet.send_with_failover([phone], lambda p: fleet.build_vote(p, 1, 1), servers)
+    fleet.submit_votes(others, 1, servers)
+    simulation.start_peers(cell.holders)
+    counted_id = fleet.wait_for_decision(1).counted[phone.index]
+    assert counted_id == reply.statement.vote_id != released.vote_id
+    fleet.wait_until(lambda: fleet.get_peer(0)._history.find_final_sum(1), 600)
+    fleet.advance_time(5)
+    assert fleet.confirm_result([phone], 1)[0].vote_id == counted_id
+    assert fleet.send_request(phone, 0, fleet.build_vote(phone, 1, 1)).statement == reply.statement
+
+
 def test_old_round_has_participations_without_vote_ids():
     fleet = Fleet()
     for round_number in range(1, INDEXED_ROUND_COUNT + 2):

@@ -5,7 +5,6 @@ from array import array
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache, partial, reduce
-from itertools import chain
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.reachability import RecentReachability
@@ -28,13 +27,7 @@ from tallynet.protocol.records.decision import (
     Position,
 )
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.ledger import (
-    Ledger,
-    apply_decision,
-    build_final_batch,
-    compute_ledger,
-    list_batches,
-)
+from tallynet.protocol.records.ledger import Ledger, apply_decision, compute_ledger
 from tallynet.protocol.records.registry import Registry, build_registry
 from tallynet.protocol.records.uplinks import NO_RATES, decode_uplinks, merge_rates
 
@@ -225,16 +218,8 @@ class History:
     def find_batch(self, round_number: int, voter: int) -> Batch | None:
         """Return the batch that has listed `voter`, also if it is in the sum. None if unlisted."""
         ledger = self.get_ledger(round_number)
-        if voter not in ledger.voters:
-            return None
-        heights = reversed(self.list_heights(round_number))
-        outcomes = (self.get_decision(height).outcome for height in heights if height < self.height)
-        batches = chain(ledger.batches, chain.from_iterable(map(list_batches, outcomes)))
-        if (batch := next((item for item in batches if voter in item.voters), None)) is not None:
-            return batch
-        decision, final = self.get_final(round_number)
-        earlier = self._compute_ledger(round_number, decision.height)
-        return build_final_batch(earlier, decision.height, final)
+        batches = ledger.batches + ledger.summed_batches
+        return next((batch for batch in batches if voter in batch.voters), None)
 
     def read_removal(self, peer: int) -> Removal:
         """Return the operator's order for `peer`, which a decision has removed."""

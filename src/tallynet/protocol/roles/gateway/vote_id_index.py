@@ -1,6 +1,6 @@
 """The ids of the votes that decisions list, for the recent rounds.
 
-Finding one id takes a scan of the round's decisions, and the closed set of an old height. Every
+Finding one id takes a scan of the round's batches, and the closed set of an old height. Every
 phone asks for its own, so all ids of that closed set are kept: 20 bytes for each index and round.
 """
 
