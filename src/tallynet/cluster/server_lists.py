@@ -61,7 +61,11 @@ def sign_server_list(
             raise OperatorError(f"{directory / AUTHORITY_KEY_NAME} is the key of another network")
         servers = _select_servers(signer, previous.servers if previous else (), added, removed)
         network = read_network_keyring(signer.genesis, client)
-        rounds = (first_replaced_round, network.first_replaced_round)
+        rounds = [first_replaced_round, network.first_replaced_round]
+        if any(rounds):
+            # The servers may have lost the confirmations of a decided round that is not final
+            # here. A phone sends its confirmation again only after it has discarded that round.
+            rounds.append(client.get_status().last_final_round + 1)
         if tls_root is None:
             tls_root = previous.tls_root if previous else authority.tls_root
         try:
@@ -115,13 +119,14 @@ def publish_recovery(
     if first_round := min(filter(None, rounds), default=0):
         try:
             orders = sign_server_list(directory, client, first_replaced_round=first_round)
-            submit_server_list(directory, client, orders, timeout_seconds)
+            published = submit_server_list(directory, client, orders, timeout_seconds)
+            return published.content.first_replaced_round
         except (OperatorError, OSError) as error:
             raise OperatorError(
                 f"the network has a quorum, but phones need `tallynet gateway publish "
                 f"--first-replaced-round {first_round}`, which has failed: {error}"
             ) from error
-    return first_round
+    return 0
 
 
 def _select_servers(
