@@ -77,6 +77,9 @@ Transfers start 1 s after a decision, keep at most 32 KB unanswered, and pause w
 followed each other after 1.5 s. The first version also stopped yielding after 8 s, so it sent nothing for five rounds, and then their backlog during the sixth, which took twice as long.
 Transfers now also wait for the first 5 s of a round, and yield for 30 s at most. Rounds that never pause therefore do pay for their sums, but late.
 
+The second after a decision had no such bound, so rounds of under a second starved every fold, repair and removal until their rounds expired; an independent check on real processes found that.
+Transfers now skip it after 30 s of waiting, and folds after 60 s.
+
 On uplinks of 64 kbit/s, a fold still filled every link for 150 s, and repeated shares after 2 s that took 15 s to leave. A repeat now waits for the link's declared rate, and a share that takes over
 1 s is followed by a pause of three times its duration.
 
@@ -110,5 +113,6 @@ pings about 1.5, vote ids 0.4. The tally has 144 parts and about 4.7 MB, since s
   its fragments of a batch must instead ask the proposer for a fold and report the round until that is recorded, and a leaving holder must wait for the same. `repair_queue.py`,
   `share_confirmations.py`, `loss_probe.py` and the assignment of repairers then go. The rebuild of votes that only repairers hold must stay, for the upgrade from format 6.
   The tests with the fixture `unrecorded_sums` go with them; `test_sum_retention.py` has their faults for sums.
+- The rebuild of votes for a fold is not paced. An executor that has lost its disk fetches every vote of its cell, which on uplinks of 64 kbit/s delays the proofs of freshness by over 90 s.
 - Earlier sums of an open round are deleted only with its final sum. A fold in progress can share a blob with them, and no peer knows its blobs.
 - A substitute that is no keeper deletes superseded blobs only when their round expires.

@@ -1,5 +1,7 @@
 # Maintenance that loses nothing
 
+Superseded by [Blobs, their keepers, and the erasure of votes](blobs.md) for every round whose sum is recorded.
+
 Problem: the documented procedures of 0.1.0, one step at a time and with no other fault, lost data or stopped
 the network. All figures are simulated unless they say otherwise.
 

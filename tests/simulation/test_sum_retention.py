@@ -243,6 +243,21 @@ def test_repair_of_small_blobs_is_not_paced_by_slow_round_trips(monkeypatch):
     assert max(counts) > 1
 
 
+def test_decisions_in_quick_succession_starve_neither_repair_nor_folds():
+    simulation = start_with_sums(5, retained_round_count=1000)
+    simulation.nodes[0].stop_process()
+    simulation.nodes[0].storage.tables[Table.BLOB] = {}
+    simulation.start_peers([0])
+    end_time = simulation.scheduler.now + 100
+    while simulation.scheduler.now < end_time:
+        run_round(simulation, range(5))
+
+    assert simulation.last_final_round > 100
+    assert set(ROUNDS) <= simulation.nodes[0].storage.tables[Table.BLOB].keys()
+    recorded = [item for decision in simulation.chain.decisions for item in decision.stored]
+    assert len(recorded) > len(ROUNDS)
+
+
 def test_row_that_is_damaged_while_its_keeper_runs_is_found_without_a_read(monkeypatch):
     simulation = start_with_sums(5)
     storage = simulation.nodes[0].storage

@@ -36,7 +36,8 @@ class TransferGate:
         if now > self._call_time + BURST_SECONDS:
             self._demand_time, self._busy_time = now, math.inf
         self._call_time = now
-        if not self._clock.check_deadline(self._decision_time + self._timing.warm_up_delay_seconds):
+        open_time = self._decision_time + self._timing.warm_up_delay_seconds
+        if not self._clock.check_deadline(min(open_time, self._demand_time + MAX_YIELD_SECONDS)):
             return False
         self._busy_time = min(self._busy_time, now) if self._is_link_busy() else math.inf
         if self._is_voting():

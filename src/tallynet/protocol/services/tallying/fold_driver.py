@@ -93,8 +93,9 @@ class FoldDriver:
                 self._open_height = None
             elif history.epoch.round_number not in self._sums:
                 self._run_fold(self._open_height, is_substitute_allowed=True)
-        start_time = self._height_time + self._timing.warm_up_delay_seconds
-        if self._find_start_time() == math.inf or not self._clock.check_deadline(start_time):
+        if self._find_start_time() == math.inf:
+            return
+        if not self._clock.check_deadline(self._compute_earliest_time()):
             return
         self._select_rounds()
         for round_number in list(self._deadlines):
@@ -126,7 +127,15 @@ class FoldDriver:
         if not self._unstored_rounds:
             return math.inf
         delay = ranked.index(self._index) * timing.fold_timeout_seconds
-        return self._height_time + timing.warm_up_delay_seconds + delay
+        return self._compute_earliest_time() + delay
+
+    def _compute_earliest_time(self) -> float:
+        """Leave the links to the decision's labels, unless no height lasts long enough for that."""
+        timing = self._timing
+        is_starved = (
+            min(self._final_times.values()) + timing.fold_timeout_seconds < self._height_time
+        )
+        return self._height_time + (0 if is_starved else timing.warm_up_delay_seconds)
 
     def _select_rounds(self) -> None:
         """Prefer new rounds, whose tallies are in memory. One that takes too long yields its turn.
