@@ -93,6 +93,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Proposals that outlast the timeouts](decisions/slow-proposals.md)
 - [ret-100: repair paused for round trips, so removals missed the simulator's limit](decisions/slow-removal-on-thin-links.md)
 - [Where a round's time goes](decisions/speed.md)
+- [A server with partial links can end a round without the votes of the others](decisions/split-servers.md)
 - [A status that is true in an idle network](decisions/status.md)
 - [Damage, lost commits and read errors](decisions/storage-faults.md)
 - [Storage](decisions/storage.md)
@@ -217,7 +218,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-180: after a partition had healed, a large fleet overloaded itself](bugs/hang-180-traffic-after-a-partition.md)
 - [hang-181: a proposer waited 45 s for a competitor that had stopped](bugs/hang-181-backoff-after-a-partition.md)
 - [hang-182: a server that kept restarting with an empty disk aborted every attempt](bugs/hang-182-crash-loop-with-an-empty-disk.md)
-- [hang-183: a leader that keeps losing its disk stalls a slow carry-over (open)](bugs/hang-183-crash-loop-of-a-leader.md)
+- [hang-183: a leader that keeps losing its disk stalls a slow carry-over](bugs/hang-183-crash-loop-of-a-leader.md)
 - [hang-184: `first_missing_round` stayed set for minutes after a partition](bugs/hang-184-stale-suspicions-end-one-by-one.md)
 - [hang-200: each attempt rebuilt and kept the layouts of all earlier ones](bugs/hang-200-layouts-of-aborted-attempts.md)
 - [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md)
@@ -347,7 +348,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-103: an enrollment key signed a second spelling of a cohort](bugs/ops-103-enrollment-key-lacks-cohorts.md)
 - [ops-104: a repeated `cluster recover` did not report reverted key orders](bugs/ops-104-repeated-recovery-hides-key-orders.md)
 - [ops-160: while a round awaited confirmations, `membership list` omitted a peer and `cluster recover` named the wrong round](bugs/ops-160-commands-during-confirmations.md)
-- [ops-161: dozens of aborts in one round overload the servers of a large fleet (open)](bugs/ops-161-many-aborts-overload-servers.md)
+- [ops-161: dozens of aborts in one round overload the servers of a large fleet](bugs/ops-161-many-aborts-overload-servers.md)
 - [ops-190: lost recent labels made a recovery impossible](bugs/ops-190-lost-labels-block-recovery.md)
 - [ops-191: discarding rounds hid the kept one, or a server's own join](bugs/ops-191-discarded-rounds.md)
 - [ops-300: the documented cleanup removed every original server](bugs/ops-300-refused-batch-removes-the-servers.md)
@@ -435,3 +436,4 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md)
 - [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)
+- [vote-400: a holder confirmed a fragment that it had erased before its fsync](bugs/vote-400-receipt-for-an-erased-fragment.md)

@@ -22,3 +22,21 @@ With a quorum of 60% of two voters, two mutations survived, since no round could
 
 `keepers.pml` found one gap in the code as first written. The proposer refused to record a sum if over a quarter of its keepers had *answered a poll* as restarted. But a poll also confirms a process that has not answered it,
 and that process then reports a complete share. With four servers and disks replaced in turn, a sum was recorded with one copy, and the next replacement lost it (`BUG_UNPOLLED_RESTART_IGNORED`).
+
+## Seeds with long rounds
+
+The general seeds end most rounds within one or two heights, so they rarely fold an open round or release a listed batch. `simulation/churn.py` keeps a round below its quorum through
+24 random steps. Its seeds start at 100,000,000, so that no regression seed changes its meaning. Each costs about 4 s of CPU.
+
+`tests/simulation/test_ledger_seeds.py` seeds five mistakes, each with the acceptors' guard removed:
+
+| mistake | seeds until it was caught |
+| --- | --- |
+| A recovery ignores the batch of its own decision | 2 |
+| A running total from before an abort is recorded as a sum | 4, but many more after an unrelated change; it now has a directed test |
+| An inventory of an earlier height is reused | 29, if only a nonempty one is reused; the test reuses any of its round, which is quicker |
+| A round is final before its recovered votes are stored | 2 |
+| A sum that the last decision does not name is deleted | 1 |
+
+At first, the second and the fourth survived over 25 seeds. Simulated folds end at once, so no decision ever fell inside one. The scenario now loses blob writes for a while, releases
+listed batches, and aborts just before the last votes.

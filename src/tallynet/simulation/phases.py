@@ -8,6 +8,7 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.simulation.bounds import FaultBounds
 from tallynet.simulation.budgets import check_quiet_round, enforce_budgets
+from tallynet.simulation.churn import Churn
 from tallynet.simulation.daily_cycle import DailyCycle
 from tallynet.simulation.faults import FaultInjector
 from tallynet.simulation.handover import Handover
@@ -55,6 +56,8 @@ class Phases:
         self._cycle.start_cycle()
         if self._scenario.is_maintenance:
             Maintenance(simulation).run_scenario()
+        elif self._scenario.is_churn:
+            Churn(simulation).run_scenario()
         elif self._scenario.is_handover:
             Handover(simulation).run_scenario()
         elif self._scenario.is_fault_free:

@@ -28,6 +28,9 @@ _PEER_COUNT_SHARES = {
 }
 _LINK_MIXES = ((UNLIMITED_LINK,), MOBILE_LINKS, (LinkClass(1, 128, 512, 150), *MOBILE_LINKS))
 
+# From this seed on, scenarios are those of churn.py, so that no lower seed changes its meaning.
+FIRST_CHURN_SEED = 100_000_000
+
 
 class Fault(enum.Enum):
     CRASH = enum.auto()
@@ -141,6 +144,7 @@ class Scenario:
     disk_model: DiskModel = DiskModel.BOUNDED
     is_maintenance: bool = False  # an operator replaces disks and peers, in place of any fault
     is_handover: bool = False  # servers are replaced during faults that `Handover` draws
+    is_churn: bool = False  # rounds span the decisions and faults that `Churn` draws
 
     @property
     def is_fault_free(self) -> bool:
@@ -168,6 +172,8 @@ def build_genesis(settings: Settings, members: Iterable[Member]) -> Genesis:
 
 
 def generate_scenario(seed: int) -> Scenario:
+    if seed >= FIRST_CHURN_SEED:
+        return _generate_churn_scenario(seed)
     scenario, random = _generate_always_on_scenario(seed), Random(f"handover {seed}")
     if random.random() < 0.07 and len(scenario.genesis.members) <= 30:
         return _convert_to_handover(random, scenario)
@@ -199,6 +205,35 @@ def _add_sleep(random: Random, scenario: Scenario) -> Scenario:
         target_timeout_seconds=random.choice([0.5, 1]) * sleep.day_seconds,
     )
     return replace(scenario, genesis=build_genesis(settings, members), sleep=sleep)
+
+
+def _generate_churn_scenario(seed: int) -> Scenario:
+    random = Random(f"churn {seed}")
+    server_count = random.choice([4, 4, 4, 5, 6, 7, 9])
+    members = [
+        build_member(index, is_intermittent=index >= server_count)
+        for index in range(server_count + random.randint(2, 6))
+    ]
+    settings = Settings(
+        probe_count=12,
+        class_count=5,
+        holders_per_cell=random.choice([3, 4, 96]),
+        straggler_timeout_seconds=random.choice([2.0, 30.0]),
+    )
+    timing = Timing(
+        membership_delay_seconds=random.choice([1, 5]),
+        repair_delay_seconds=random.choice([5, 600]),
+    )
+    return Scenario(
+        seed=seed,
+        genesis=build_genesis(settings, members),
+        timing=timing,
+        max_latency_seconds=random.choice([0.02, 0.3]),
+        max_sync_seconds=random.choice([0.001, 0.2]),
+        is_encoded=random.random() < 0.5,
+        round_count=random.choice([1, 1, 2]),
+        is_churn=True,
+    )
 
 
 def _generate_always_on_scenario(seed: int) -> Scenario:

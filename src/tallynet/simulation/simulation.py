@@ -118,8 +118,11 @@ class Simulation:
         if pending is not None and pending.state in ("refused", "withdrawn"):
             self.request_removal(process, peers)
 
-    def request_abort(self, peer: int) -> None:
-        """Have `peer` report a lost vote until the attempt ends, as if its searches had failed."""
+    def request_abort(self, peer: int, batch_cell: tuple[int, int] | None = None) -> None:
+        """Have `peer` report a lost vote until the attempt ends, as if its searches had failed.
+
+        With `batch_cell`, a height and a cell index, it reports that listed closed set instead.
+        """
         position = (self.chain.epoch.round_number, self.chain.epoch.attempt)
 
         silent_sources = PeerSet.from_indices([len(self.nodes) + 1_000])  # no poll reaches it
@@ -130,7 +133,10 @@ class Simulation:
                 return
             cell = epoch.layout.get_cell(peer)
             if process is not None and process.is_active and cell is not None:
-                report = InputLost(epoch.height, 0, cell.index, peer, silent_sources)
+                voter = peer if batch_cell is None else None
+                report = InputLost(
+                    epoch.height, 0, cell.index, voter, silent_sources, batch_cell=batch_cell
+                )
                 if self.chain.observe_process(process) == epoch.height:
                     process.call_peer(
                         process.peer.handle_message, peer, process.peer.tag_message(report)

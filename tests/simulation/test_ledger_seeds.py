@@ -1,0 +1,106 @@
+"""Rounds that span many heights, and seeded mistakes that the ledger's checks must catch."""
+
+import pytest
+
+from tallynet.protocol.chain.released_votes import ReleasedVotes
+from tallynet.protocol.messages.blobs import StoreBlob
+from tallynet.protocol.peer import Peer
+from tallynet.protocol.replication import ledger_checks
+from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
+from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.services.tallying.ledger_sums import LedgerSums
+from tallynet.simulation.runner import run_seed
+from tallynet.simulation.scenario import FIRST_CHURN_SEED, build_member
+from tallynet.simulation.violation import ViolationError
+from tests.simulation.patches import Patch, apply_patches
+from tests.simulation.support import (
+    FIXED_RATES,
+    TIMEOUT_SECONDS,
+    admit_votes,
+    request_checkpoint,
+    run_round,
+    start_network,
+)
+
+SEEDS = range(FIRST_CHURN_SEED, FIRST_CHURN_SEED + 16)
+MAX_RUN_COUNT = 40
+
+# By name: a part of the expected violation, and the patches. They also remove the acceptors' guard.
+MISTAKES = {
+    "recovery_ignores_the_batch_of_its_own_decision": (
+        "ledger_disjoint",
+        [
+            Patch(ReleasedVotes.build_batches, "(inventory) - excluded)", "(inventory))"),
+            Patch(ledger_checks._remove_voters, "if not batch.voters <= unlisted:", "if False:"),
+        ],
+    ),
+    "inventory_of_an_earlier_height_is_reused": (
+        "lacks the recoverable votes",
+        [
+            Patch(
+                InventoryReporter.get_inventory, "[0] != epoch.height:", "[0] < epoch.round_height:"
+            )
+        ],
+    ),
+    "round_is_final_before_its_recovered_votes_are_stored": (
+        "no stored sum has the recovered votes",
+        [
+            Patch(Proposer._is_recovery_complete, "ledger.has_recovered_batch or", ""),
+            Patch(ledger_checks.check_ledger_changes, "ledger.has_recovered_batch:", "False:"),
+        ],
+    ),
+    "sum_that_the_last_decision_does_not_name_is_deleted": (
+        "ledger_deletion",
+        [
+            Patch(
+                Peer._apply_decisions,
+                "self._freshness.handle_decisions(decisions)",
+                "self._freshness.handle_decisions(decisions); decisions[-1].stored or"
+                " self._blobs.store.delete_other_blobs(history.epoch.round_number, ())",
+            )
+        ],
+    ),
+}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_seed_violates_nothing(seed):
+    failure = run_seed(seed).failure
+    assert failure is None, f"{failure.detail}\nReplay: tallynet simulate --seed {seed} --trace"
+
+
+@pytest.mark.parametrize("name", MISTAKES)
+def test_seeded_mistake_is_caught(name):
+    expected_text, patches = MISTAKES[name]
+    with apply_patches(patches):
+        for seed in range(FIRST_CHURN_SEED, FIRST_CHURN_SEED + MAX_RUN_COUNT):
+            if (failure := run_seed(seed).failure) is not None and expected_text in failure.detail:
+                break
+        else:
+            pytest.fail(f"none of {MAX_RUN_COUNT} seeds reports {expected_text!r}")
+
+    assert run_seed(seed).failure is None  # the patch is the cause
+
+
+def release_a_batch_during_its_fold():
+    """The abort keeps a later batch, which thereby becomes the first."""
+    members = [build_member(index, is_intermittent=index >= 4) for index in range(8)]
+    simulation = start_network(members, FIXED_RATES)
+    simulation.network.lost_types = {StoreBlob}
+    admit_votes(simulation, [4])
+    request_checkpoint(simulation)
+    admit_votes(simulation, [5])
+    simulation.stop_peers([4, 5])
+    simulation.request_abort(0, batch_cell=(simulation.chain.epoch.height - 1, 0))
+    simulation.wait_until(lambda: simulation.chain.epoch.attempt > 1, TIMEOUT_SECONDS, "the abort")
+    simulation.network.lost_types = set()
+    simulation.wait_until(lambda: simulation.ledgers.rounds[1].stored, TIMEOUT_SECONDS, "a sum")
+    assert run_round(simulation, range(4)).counted.keys() == set(range(6))
+
+
+def test_sum_from_before_an_abort_is_caught():
+    """Too few seeds expose this mistake."""
+    release_a_batch_during_its_fold()
+    patch = Patch(LedgerSums.demand_tally, "ledger.attempt, start, stop)", "1, start, stop)")
+    with apply_patches([patch]), pytest.raises(ViolationError, match="ledger_sum"):
+        release_a_batch_during_its_fold()
