@@ -22,7 +22,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Vote and label compression](decisions/codec.md)
 - [A minimum share for each cohort](decisions/cohort-minimum.md)
 - [A renamed marker tells a restart from every copy](decisions/commit-marker.md)
-- [One consensus for two levels, and the freshness proof](decisions/consensus.md)
+- [One consensus for two levels, and the freshness proof](decisions/consensus.md) (superseded by [The size of a quorum](decisions/quorum-size.md))
 - [CPU on the critical path, and the round of ten peers](decisions/critical-path-cpu.md)
 - [Servers as an ordinary service](decisions/deployment.md)
 - [Getting a vote to its holders](decisions/dispersal.md)
@@ -60,7 +60,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Independent evidence for the ledger](decisions/ledger-evidence.md)
 - [Count votes where they lie: the ledger](decisions/ledger.md)
 - [Measuring uplinks](decisions/link-rates.md)
-- [Maintenance that loses nothing](decisions/maintenance.md)
+- [Maintenance that loses nothing](decisions/maintenance.md) (superseded by [Blobs, their keepers, and the erasure of votes](decisions/blobs.md))
 - [The measurements of release 0.1.0](decisions/measurements-0.1.0.md)
 - [Joins and removals](decisions/membership.md)
 - [Memory that grew with each round](decisions/memory-growth.md)
@@ -225,6 +225,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md)
 - [hang-221: a proposer in a crash loop stalls a round (open)](bugs/hang-221-crash-loop-of-a-proposer.md)
 - [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
+- [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -436,4 +437,5 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md)
 - [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)
+- [vote-310: a stored tally makes a released vote look like the counted one](bugs/vote-310-released-vote-named-as-counted.md)
 - [vote-400: a holder confirmed a fragment that it had erased before its fsync](bugs/vote-400-receipt-for-an-erased-fragment.md)

@@ -1,5 +1,7 @@
 # One consensus for two levels, and the freshness proof
 
+Superseded by [The size of a quorum](quorum-size.md) for the number of answers, and extended for [a resumed leader](resumed-leader.md).
+
 ## Problem
 
 A cell needs a log (`Admit`, then `Close`), the fleet needs one decision per attempt, and any disk

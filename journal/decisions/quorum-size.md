@@ -35,7 +35,8 @@ The fleet's M is now the decision quorum minus ⌈n/2⌉, which is one more than
 
   We did not round cells to an even size: the placement is part of the disk format, and the gain is small. The erasure code is unchanged, and with it the survival of tallies.
 - Five servers on 64 kbit/s uplinks, of which one loses its disk every 20 to 40 s, have no spare left for a false suspicion. In five simulated variants, the round took
-  420 to 510 s before; now two took 500 and 600 s, and three were unfinished at 600 s. Seven servers finish. The time goes into carrying votes over after aborts.
+  420 to 510 s before; now two took 500 and 600 s, and three were unfinished at 600 s. Seven servers finish. The time went into carrying votes over after aborts: since the
+  [ledger](ledger.md) counts them in place, the two variants of `test_crash_loops.py` meet their 600 s with five servers again.
 
 ## Confirmations
 

@@ -62,6 +62,8 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
     [
+        (5, 3, 20),
+        (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
         (3, 2, 15),
