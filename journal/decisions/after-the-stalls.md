@@ -2,6 +2,22 @@
 
 With [leases](voter-leases.md), `live_fleet` takes about 3 s at 1,000 peers, and a bare server 1.5 s. These experiments looked for the next gain. None was kept.
 
+## The cost of stored sums
+
+`live_fleet` at 1,000 real peers on 32 cores, the builds in turn, one run for each seed. The later build also has [less leader traffic](leader-traffic.md).
+
+| | aac4503, with leases | 2891d49, which also stores tallies and erases votes |
+| --- | --- | --- |
+| p99 of rounds 1 to 4, s, seed 9201 | 8.3, 7.2, 4.6, 5.4; the link emulator was overloaded | 5.4, 4.0, 3.0, 3.7 |
+| seed 9202 | 6.1, 5.2, 3.8, 4.2 | 6.0, 3.8, 3.3, 4.0 |
+| seed 9203 | 4.9, 3.9, 3.1, 2.7 | 4.7, 3.6, 2.7, 3.5 |
+| mean upload, rounds 2 to 4 | 176 to 218 KB | 215 to 360 KB |
+| worst upload | 1.6 to 2.2 MB | 3.2 to 6.2 MB |
+| worst download in round 4 | 1.4 MB | 8.7, 18.9 and 14.6 MB |
+
+The latency is the same within the spread. The peak in round 4, with up to 16 s of CPU time on one peer, was not traced in these runs. It fits a bug that the simulator showed
+meanwhile, and that is fixed: a fold rebuilt every vote when one of its executors dropped out. No run had a violation or an abort.
+
 ## Small changes
 
 Simulated: `live_fleet_control` with 200 peers, no packet loss and no CPU time, rounds 3 to 8 of one run each.

@@ -133,15 +133,6 @@ class DispersalTracker:
         if count >= self._cell.required_fragment_count:
             self._check_vote(voter)
 
-    def find_holders(self, votes: Admissions) -> PeerSet:
-        """Return the holders that have reported their own fragment of each of `votes`."""
-        bitmap = self._reachable_bitmap
-        for vote in votes.items():
-            bitmap &= self._receipts[vote].own_bitmap
-        return PeerSet.from_indices(
-            h for h, index in self._fragment_indices.items() if bitmap >> index & 1
-        )
-
     def find_unreported_votes(self, votes: Admissions) -> dict[int, Admissions]:
         """Return, by holder, those of `votes` of which it has not reported its own fragment."""
         holders, unreported = self._cell.holders, defaultdict[int, Admissions](dict)
