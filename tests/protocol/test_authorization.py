@@ -65,7 +65,7 @@ TYPES_BY_ROLES = [
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
-        " LeaseRequest LeaseRenewal ReceiptRequest CellView TaskRefusal"
+        " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal"
         " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
     ),
 ]

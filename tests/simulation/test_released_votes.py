@@ -311,3 +311,23 @@ def test_vote_in_flight_during_an_abort_is_answered(delay_seconds):
     simulation.wait_until(lambda: list_abort_reasons(simulation), TIMEOUT_SECONDS, "the abort")
     assert set(phones[:6]) <= run_round(simulation, [*servers, *phones[6:]]).counted.keys()
     assert len(list_abort_reasons(simulation)) == 1
+
+
+@pytest.mark.parametrize(("first", "second"), [(FIRST, SECOND), (SECOND, FIRST)])
+def test_refused_vector_is_not_recovered_from_holders_without_the_log(first, second):
+    simulation, servers, (voter,) = start_fleet(7, 1, outbound_only_count=7)
+    leader = get_status(simulation, 0).cell_leader
+    survivors = [peer for peer in servers if peer != leader][:2]
+    cut = cut_links(simulation, [leader], survivors)
+    assert wait_for_answer(simulation, voter, first) is VoteState.ACKNOWLEDGED
+    assert not list_abort_reasons(simulation)
+    simulation.wipe_peer(voter)
+    start_peers(simulation, [voter])
+    assert wait_for_answer(simulation, voter, second) is VoteState.ALREADY_VOTED
+    simulation.scheduler.advance_time(3)
+    simulation.stop_peers([voter, *(set(servers) - set(survivors))])
+    simulation.network.remove_cut(cut)
+    submit_votes(simulation, [*survivors, *range(7, voter)])
+
+    # The survivors have too few fragments of `first`, and a recovery of `second` would wait.
+    assert voter not in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted

@@ -277,6 +277,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     cell_log.CellLogRequest: Sender.is_cell_holder,
     cell_log.CellLogReply: Sender.is_cell_holder,
     dispersal.Admission: Sender.is_cell_leader,
+    dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,
     dispersal.CellView: Sender.is_cell_leader,
     cell_log.CellRequest: Sender.is_cell_leader,

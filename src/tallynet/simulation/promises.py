@@ -31,7 +31,8 @@ class _Submission:
     acknowledged_attempts: set[int] = field(default_factory=set)
     acknowledged_disk_loss_count: int | None = None  # of the node, at the last acknowledgement
     is_refused: bool = False  # whether its last answer was `already_voted`
-    refusal_height: int = 0  # of the process that gave that answer
+    # Whether another vector of its voter was acknowledged before its first submission.
+    is_second: bool = False
 
 
 @dataclass
@@ -62,6 +63,7 @@ class PromiseChecker:
         self._submissions: defaultdict[int, dict[tuple[int, VoteId], _Submission]] = defaultdict(
             dict
         )
+        self._acknowledged_voters: defaultdict[int, set[int]] = defaultdict(set)  # by round
         self._vectors: dict[tuple[int, VoteId], Vector] = {}  # of the open round
         chain.on_decision.append(self._check_decision)
 
@@ -72,13 +74,15 @@ class PromiseChecker:
         if result.state in (VoteState.PENDING, VoteState.ACKNOWLEDGED):
             if round_number > process.peer.last_final_round + 1:
                 raise ViolationError("order", f"peer {key[0]} takes a vote of round {round_number}")
-            submission = self._submissions[round_number].setdefault(
-                key, _Submission(process.start_count)
-            )
+            if (submission := self._submissions[round_number].get(key)) is None:
+                is_second = key[0] in self._acknowledged_voters[round_number]
+                submission = _Submission(process.start_count, is_second=is_second)
+                self._submissions[round_number][key] = submission
             if round_number not in self.rounds:
                 self._vectors[key] = vote.vector
             submission.start_count, submission.is_refused = process.start_count, False
             if result.state is VoteState.ACKNOWLEDGED:
+                self._acknowledged_voters[round_number].add(process.index)
                 submission.acknowledged_attempts.add(result.attempt)
                 submission.acknowledged_disk_loss_count = process.node.disk_loss_count
                 self._check_acknowledgement(process, round_number, key[1], result.attempt)
@@ -87,9 +91,6 @@ class PromiseChecker:
             raise ViolationError("refusal", detail)
         elif result.state is VoteState.ALREADY_VOTED and key in self._submissions[round_number]:
             self._submissions[round_number][key].is_refused = True
-            self._submissions[round_number][key].refusal_height = self._chain.observe_process(
-                process
-            )
 
     def record_phone_vote(self, round_number: int, voter: int, vote: Vote) -> None:
         """A phone has sent `vote` to a gateway, so the round may count it."""
@@ -239,17 +240,16 @@ class PromiseChecker:
             self._check_acknowledged_vote(round_number, peer, vote_id)
 
     def _is_refused(self, vote: tuple[int, VoteId], final: Decision) -> bool:
-        """A refusal binds its attempt. Whatever a released cell has stored can be recovered."""
+        """Of two vectors that were pending together, a recovery can count the refused one."""
         submission = self._submissions[final.round_number][vote]
         if not submission.is_refused:
             return False
-        heights = self._chain.list_attempt_heights(final.round_number, final.attempt)
         outcomes = (
             d.outcome for d in self._chain.decisions if d.round_number == final.round_number
         )
         batches = (b for item in outcomes if isinstance(item, Checkpoint) for b in item.recovered)
         is_recovered = any(vote in batch.vote_ids.items() for batch in batches)
-        return submission.refusal_height in heights and not is_recovered
+        return submission.is_second or not is_recovered
 
     def _check_first_record(self, record: RoundRecord, final_round: FinalRound) -> None:
         decision, radix = final_round.decision, record.tally_digest_radix or 0

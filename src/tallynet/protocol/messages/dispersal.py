@@ -31,6 +31,8 @@ class AdmitRequest(AttemptMessage, tag=11):
     uplink_kbps: Natural = 0
     quorum_time: UnixTime | None = None  # set if it is earlier than the leader has announced
     vote_bytes: Natural = 0  # of the upload that follows
+    # The sender may have forgotten another vector, so it uploads this one only after `SlotFree`.
+    is_slot_unknown: bool = False
 
 
 class LeaseRequest(AttemptMessage, tag=34):
@@ -44,6 +46,10 @@ class LeaseRenewal(AttemptMessage, tag=35):
 
     voter: PeerIndex
     interval_seconds: Natural
+
+
+class SlotFree(AttemptMessage, tag=62):
+    """The cell has no admitted vector of the receiver, and none that it is about to admit."""
 
 
 class Admission(AttemptMessage, tag=12):

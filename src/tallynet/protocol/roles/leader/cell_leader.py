@@ -23,6 +23,7 @@ from tallynet.protocol.messages.dispersal import (
     ReceiptRequest,
     Receipts,
     RoundStatus,
+    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUploadRequest
@@ -102,6 +103,7 @@ class CellLeader:
         self._requests = RoleRequests(environment, detector)
         self._retries = detector.create_retries()
         self._uplinks: Uplinks = {}
+        self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
         self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
@@ -153,8 +155,13 @@ class CellLeader:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
         if sender not in self._unlisted:
             return
-        is_repeated = sender in self._tracker.announced
-        self._add_announcement(sender, request.vote_id)
+        is_repeated = sender in self._tracker.announced or sender in self._claims
+        if request.is_slot_unknown:
+            self._claims[sender] = request.vote_id
+            self._answer_claims()
+        else:
+            self._claims.pop(sender, None)
+            self._add_announcement(sender, request.vote_id)
         self._presence.handle_announcement(sender, request)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
@@ -190,6 +197,7 @@ class CellLeader:
 
     def handle_log_reply(self, sender: int, reply: CellReply) -> None:
         self._log.handle_reply(sender, reply)
+        self._answer_claims()
         self._propose_entry()
 
     def handle_view(self, sender: int, absent: PeerSet) -> None:
@@ -261,6 +269,7 @@ class CellLeader:
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
+            self._answer_claims()
             self._propose_entry()
             self._start_next_batch()
 
@@ -275,6 +284,19 @@ class CellLeader:
         if not self._list_pending_voters():
             self._batch_time = self._clock.now
         self._tracker.add_announcement(voter, vote_id, announcer=voter)
+
+    def _answer_claims(self) -> None:
+        """Let a voter upload if no vector that it may have forgotten is admitted or durable."""
+        proposed = self._log.proposed
+        if proposed is None or not self._claims or self._log.is_blocked:
+            return
+        for voter, vote_id in list(self._claims.items()):
+            if voter in proposed.admissions or proposed.is_closed:
+                del self._claims[voter]  # the commit, or its next request, answers it
+            elif voter not in self._tracker.durable:
+                del self._claims[voter]
+                self._add_announcement(voter, vote_id)
+                self._outbox.send_message(voter, SlotFree(self._epoch.height))
 
     def _start_next_batch(self) -> None:
         """Send each holder one frame: the last batch's entry, the view, and the next request."""
@@ -439,7 +461,9 @@ class CellLeader:
         is_waiting = self._presence.is_vote_expected(missing, self._voting_time)
         cells = PeerSet.from_indices([index := self._cell.index])
         is_blocked = self._is_blocked
-        submitted = self._tracker.announced_voters if is_blocked else NO_PEERS
+        submitted = NO_PEERS
+        if is_blocked:
+            submitted = self._tracker.announced_voters | PeerSet.from_indices(self._claims)
         return CellReport(
             height,
             level=1,

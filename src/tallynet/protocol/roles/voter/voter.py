@@ -1,7 +1,8 @@
 """Gets this peer's vote admitted at one height, unless the round's ledger lists it.
 
 A process that started during the round may have an old or empty disk, and so have forgotten a
-vector that was acknowledged. Only the cell's log or the ledger can tell it which one counts.
+vector that was acknowledged. It uploads only once its cell's leader has found its slot free: a
+recovery can count any stored vector, so one that is refused must never reach a holder.
 """
 
 from collections.abc import Callable
@@ -27,6 +28,7 @@ from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     DispersalRequest,
     RoundStatus,
+    SlotFree,
     UploadRequest,
 )
 from tallynet.protocol.placement.layout import Cell
@@ -77,6 +79,7 @@ class Voter:
         self._retries = detector.create_retries()
         self._is_answered = self.is_listed
         self._is_admission_synced = self.admitted_id is not None  # by an earlier process
+        self._is_slot_free = False  # according to the cell's leader
         # The leader that answered last, its session, and until when it is not asked again.
         self._answer: tuple[int, int, float] | None = None
         self._absent = NO_PEERS  # according to the cell's leader
@@ -153,6 +156,9 @@ class Voter:
         status = self._freshness.get_acceptor_status(self._epoch.round_height)
         return status is AcceptorStatus.FRESH
 
+    def _may_upload(self, digest: bytes) -> bool:
+        return self._is_fresh or self._is_slot_free or bool(self._find_earlier_attempt(digest))
+
     def _find_earlier_attempt(self, digest: bytes) -> int:
         return self._listed_vote.find_admitted_attempt(self._epoch.aborted_heights, digest)
 
@@ -202,11 +208,15 @@ class Voter:
         if saved and vote_id is not None and not is_id_of_vote(vote_id, saved.digest):
             self._outbox.count_mark(Mark.VOTE_DISPLACED)
 
+    def handle_free_slot(self, sender: int, _: SlotFree) -> None:
+        self._is_slot_free = True
+        self._clock.schedule_check(self._clock.now)
+
     def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
         if self._saved is None:
             self._outbox.send_message(sender, UploadRequest(self._epoch.height, is_own=True))
         elif request.vote_id == get_vote_id(self._saved.digest):
-            self._should_disperse = True
+            self._should_disperse = self._is_slot_free = True
             self._uploader.handle_dispersal_request(sender, request)
             self._clock.schedule_check(self._clock.now)
 
@@ -239,7 +249,7 @@ class Voter:
         if self._uploader.is_blocked and not self._is_answered and leader != self._index:
             # As a leader, it tells the proposer which holders it misses.
             self._request_admission(self._index, self._index, digest)
-        if self._should_disperse and not self._is_answered:
+        if self._should_disperse and not self._is_answered and self._may_upload(digest):
             self._uploader.ensure_upload(get_vote_id(digest), self._saved.slices, self._vector)
 
     def _select_other_leaders(self, leader: int | None) -> PeerSet:
@@ -267,6 +277,7 @@ class Voter:
                 get_vote_id(digest),
                 self._get_measured_uplink(),
                 vote_bytes=sum(map(len, self._saved.slices)) if self._saved else 0,
+                is_slot_unknown=not self._may_upload(digest),
             )
             self._outbox.send_message(leader, request)
 
