@@ -413,6 +413,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-240: a server does not fetch lost labels from running phones](bugs/ret-240-lost-labels-not-fetched-from-running-phones.md)
 - [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
+- [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
 - [trust-2: a voter can make two vectors with one id](bugs/trust-2-short-vote-ids.md)
 - [vote-1: an abort drops acknowledged votes that can be rebuilt](bugs/vote-1-partial-link-drops-carried-vote.md)
@@ -436,6 +437,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-101: a cell closed without acknowledged votes although their holders were running](bugs/vote-101-running-holder-counts-as-unreachable.md)
 - [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md)
 - [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
+- [vote-280: a vector that got 409 was counted](bugs/vote-280-refused-vector-is-recovered.md)
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)
 - [vote-310: a stored tally makes a released vote look like the counted one](bugs/vote-310-released-vote-named-as-counted.md)
 - [vote-400: a holder confirmed a fragment that it had erased before its fsync](bugs/vote-400-receipt-for-an-erased-fragment.md)

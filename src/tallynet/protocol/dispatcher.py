@@ -50,7 +50,9 @@ class Dispatcher:
             return
         if sender == self._index or self._authorizer.is_authorized(sender, message):
             handler(sender, message)
-        else:  # no error: a correct peer can be late in learning that its role has ended
+        elif not (isinstance(message, TallyMessage) and message.height < self._history.height):
+            # No error: a correct peer can be late in learning that its role has ended. One that
+            # lacks a decision can also ask for a fold that has ended, which is not even counted.
             self._outbox.count_mark(Mark.MESSAGE_REFUSED)
 
     def dispatch_stored_message(self, sender: int, message: Message) -> None:
