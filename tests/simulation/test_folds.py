@@ -265,3 +265,23 @@ def test_tallies_of_an_open_round_reach_only_their_consumers():
     assert not is_served(server, 0, PROBE_COUNT // 2, batch.checksum)  # no SUM task needs that
     assert not is_served(server, 0, 1, batch.checksum + 1)
     assert not is_served(server, 0, 1, None) and not is_served(server, 1, 1, None)
+
+
+def test_failed_search_in_a_replaced_sum_is_no_loss():
+    simulation = start_fleet()
+    add_batch(simulation, PHONES[:5])
+    demand_open_sum(simulation, 10)
+    request_checkpoint(simulation)
+    wait_for_sum(simulation, 1, 1)
+    peer, missing_hash = simulation.nodes[SERVERS[-1]].process.peer, bytes(32)
+
+    def renew_search():
+        peer._blobs.fetch_blob(1, missing_hash)
+        simulation.scheduler.call_later(1, renew_search)
+
+    renew_search()
+    run_round(simulation, [*SERVERS, *PHONES[5:]])
+    wait_for_sum(simulation, 1, 2)
+
+    assert peer._blobs.get_silent_sources(1, missing_hash) == NO_PEERS
+    assert peer.requests.list_lost_rounds() == ([], [])

@@ -48,6 +48,10 @@ class SumRepair(Backfill):
         groups = get_current_keepers(history).groups if sums else []
         shares = [group.get(self._index) for group in groups]
         sums = dict(sums) if any(shares) else {}
+        replaced = [key for key in self._requested if sums.get(key[0]) != self._sums.get(key[0])]
+        for key in replaced:  # the other keepers delete these blobs
+            self._blobs.discard_search(*key)
+            self._requested.remove(key)
         for number in self._sums.keys() | sums.keys():
             if sums.get(number) != self._sums.get(number) or shares != self._own_shares:
                 self._examine_again(number)

@@ -10,7 +10,7 @@ from functools import partial
 from itertools import chain
 from typing import Any
 
-from tallynet.consensus.peer_set import PeerSet
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
@@ -19,6 +19,7 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.blobs import BlobReceipt, BlobReply, BlobRequest, StoreBlob
 from tallynet.protocol.placement.keepers import GROUP_SIZE, get_blob_group
 from tallynet.protocol.placement.placement import mix_integers
+from tallynet.protocol.records.batch import Sum
 from tallynet.protocol.records.blob import DATA_FRAGMENT_COUNT, WHOLE_INDEX, rebuild_blob
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.services.blobs.search import BlobSearch, Source
@@ -32,6 +33,7 @@ MAX_ACTIVE_SEARCH_COUNT = 16  # each awaits at most 8 sources, and one blob's by
 @dataclass
 class _Demand:
     search: BlobSearch
+    recorded_sum: Sum | None  # of the blob's round, when the search began
     expiry: float = 0.0
     permission: TallyPermission | None = None
 
@@ -80,7 +82,8 @@ class BlobService:
             if (data := rebuild_blob(blob_hash, fragments)) is not None:
                 return data
             sources = partial(self._iterate_sources, blob_hash)
-            demand = _Demand(BlobSearch(self._environment, self._detector, blob_hash, sources))
+            search = BlobSearch(self._environment, self._detector, blob_hash, sources)
+            demand = _Demand(search, self._history.recorded_sums.get(round_number))
             self._demands[round_number, blob_hash] = demand
             self._clock.schedule_check(self._clock.now)
         demand.permission = permission or demand.permission
@@ -95,9 +98,16 @@ class BlobService:
         return None if demand is None else demand.search.silent_sources
 
     def list_lost_rounds(self) -> set[int]:
-        """Return the rounds of the demanded blobs that every server has answered to lack."""
-        failures = ((key, demand.search.silent_sources) for key, demand in self._demands.items())
-        return {number for (number, _), silent in failures if silent is not None and not silent}
+        """Return the rounds of the demanded blobs that every server has answered to lack.
+
+        The keepers delete a sum once a later one is recorded, which is no loss.
+        """
+        sums = self._history.recorded_sums
+        return {
+            number
+            for (number, _), demand in self._demands.items()
+            if demand.search.silent_sources == NO_PEERS and demand.recorded_sum == sums.get(number)
+        }
 
     def discard_search(self, round_number: int, blob_hash: bytes) -> None:
         self._demands.pop((round_number, blob_hash), None)
