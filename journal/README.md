@@ -72,6 +72,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [A voter did not use what its own disk has of its vote](decisions/own-vote-on-disk.md)
 - [Partial links at a cell's leader](decisions/partial-links.md)
 - [The Java and the Python phone](decisions/phone-clients.md)
+- [The review of the fault tests that were ported after `c73fe01`](decisions/ported-fault-tests.md)
 - [Prior work](decisions/prior-work.md)
 - [The size of a quorum](decisions/quorum-size.md)
 - [A correction of the quorum's time caused a message loop](decisions/quorum-time-message-loop.md)
@@ -224,6 +225,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md)
 - [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md)
 - [hang-221: a proposer in a crash loop stalls a round (open)](bugs/hang-221-crash-loop-of-a-proposer.md)
+- [hang-222: a fold delays the catch-up on thin links (open)](bugs/hang-222-fold-delays-the-catch-up.md)
 - [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
 - [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)

@@ -9,6 +9,7 @@ from tallynet.protocol.messages.dispersal import AdmitRequest, StoreFragments
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -72,7 +73,7 @@ def test_restart_of_all_peers_causes_no_abort(peer_count, crash_delay):
     start_peers(simulation, peers)
 
     assert len(run_round(simulation, peers).counted) == peer_count
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_vector_that_is_acknowledged_after_a_lost_disk_is_kept_over_an_abort():
@@ -162,7 +163,7 @@ def block_cell_after_one_vote(timing):
 def test_blocked_cell_needs_half_of_the_abort_timeout_if_no_voter_returns():
     simulation = block_cell_after_one_vote(Timing(abort_timeout_seconds=100))
     simulation.scheduler.advance_time(50)
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
     simulation.scheduler.advance_time(40)
     assert list_abort_reasons(simulation) == ["cell 1 has too few reachable holders to commit"]
 
@@ -225,7 +226,8 @@ def test_vote_that_the_quorum_needs_is_carried_over_once_its_holders_return():
     assert offline_voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
 
 
-def test_vote_is_carried_over_if_its_wiped_voter_is_the_first_choice_to_carry_it():
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_vote_counts_if_its_wiped_voter_is_its_first_holder(is_aborted):
     simulation = start_network(4, FIXED_RATES)
     cell = simulation.chain.epoch.layout.cells[0]
     voter = next(peer for peer in range(4) if next(cell.iterate_holders(peer)) == peer)
@@ -233,6 +235,8 @@ def test_vote_is_carried_over_if_its_wiped_voter_is_the_first_choice_to_carry_it
     simulation.wipe_peer(voter)
     simulation.network.lost_types.add(StoreFragments)  # so the leader must ask for them again
     start_peers(simulation, [voter])
+    if is_aborted:
+        abort_attempt(simulation)
     simulation.scheduler.advance_time(15)
     simulation.network.lost_types.clear()
 

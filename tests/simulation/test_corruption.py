@@ -10,6 +10,7 @@ from tallynet.protocol.messages.dispersal import Fragment, StoreFragments, Uploa
 from tallynet.protocol.messages.history import EncodedLabels
 from tallynet.protocol.records.cell_log import Admissions, get_vote_id
 from tallynet.protocol.records.serialization import decode_value, encode_value
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.codec import VectorCodec
@@ -62,7 +63,7 @@ def test_undecodable_slice_is_restored(corrupt_indices, is_voter_running):
 
     assert len(final_round.counted) == len(PEERS)
     assert simulation.count_marks()[Mark.SLICE_UNDECODABLE] == 1
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
     read_tally(simulation, holders[1], 1)
 
 
@@ -84,7 +85,7 @@ def test_flipped_bit_in_the_parity_of_a_lost_slice_changes_no_tally():
 
     assert voter in run_round(simulation, cell.holders[1:-1]).counted
     assert simulation.count_marks()[Mark.VOTE_REBUILT]
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
 
 
 @pytest.mark.parametrize("payload", [b"\xff" * 20, b"\0\0\0"])  # the latter decodes to abstentions
@@ -101,7 +102,7 @@ def test_delegate_refuses_an_upload_that_is_not_the_vote(payload):
     for _ in range(2):
         assert sorted(run_round(simulation, PEERS).counted) == list(PEERS[1:])
     assert simulation.count_marks()[Mark.UPLOAD_REFUSED] >= 2
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
 
     simulation.hooks.on_send.remove(corrupt_uploads)
     assert len(run_round(simulation, PEERS).counted) == len(PEERS)

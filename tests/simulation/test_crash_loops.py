@@ -6,6 +6,7 @@ from tallynet.protocol.genesis import Settings
 from tallynet.simulation.link import LinkClass
 from tallynet.simulation.scenario import Scenario, build_genesis, build_member
 from tallynet.simulation.simulation import Simulation
+from tallynet.simulation.violation import ViolationError
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -14,6 +15,11 @@ from tests.simulation.support import (
     start_network,
     start_peers,
     submit_votes,
+)
+
+# A round that exceeds its own limit raises `AssertionError`, and so still fails the test.
+SLOW_CATCH_UP = pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="hang-222: a fold delays the proof of freshness"
 )
 
 
@@ -32,9 +38,7 @@ def restart_server(simulation, server, uptime_seconds):
     simulation.scheduler.advance_time(uptime_seconds)
 
 
-def check_round_is_decided(
-    simulation, phones, server, uptime_seconds, timeout_seconds, catch_up_seconds=TIMEOUT_SECONDS
-):
+def check_round_is_decided(simulation, phones, server, uptime_seconds, timeout_seconds):
     """`phones` vote and stop. The round then waits for the servers, which do not vote."""
     for phone in phones:
         admit_votes(simulation, [phone])
@@ -47,7 +51,7 @@ def check_round_is_decided(
         simulation.scheduler.advance_time(uptime_seconds)
     simulation.start_peers(phones)
     assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.keys() == set(phones)
-    simulation.wait_for_catch_up([server], catch_up_seconds)
+    simulation.wait_for_catch_up([server], TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("uptime_seconds", [12, 20, 28])
@@ -62,19 +66,18 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
 @pytest.mark.parametrize(
     ("server_count", "server", "uptime_seconds"),
     [
-        (5, 3, 20),
+        pytest.param(5, 3, 20, marks=SLOW_CATCH_UP),
         (5, 1, 40),
         (7, 3, 20),
         (7, 1, 40),
-        (3, 2, 15),
+        pytest.param(3, 2, 15, marks=SLOW_CATCH_UP),
     ],
 )
 def test_round_outlasts_a_long_carry_over(server_count, server, uptime_seconds):
     peer_count, phones = (22, range(7, 21)) if server_count == 7 else (20, range(5, 17))
     members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(peer_count)]
     simulation = start_slow_network(members, uplink_kbps=64)
-    # The proof of the server's freshness queues behind the fragments for the round's sum.
-    check_round_is_decided(simulation, phones, server, uptime_seconds, 600, catch_up_seconds=150)
+    check_round_is_decided(simulation, phones, server, uptime_seconds, 600)
 
 
 @pytest.mark.xfail(

@@ -90,7 +90,8 @@ def roll_back_two_peers(peer_count, origin):
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "origin"), [(6, DiskOrigin.RESTORED), (5, DiskOrigin.UNVERIFIED)]
+    ("peer_count", "origin"),
+    [(5, DiskOrigin.RESTORED), (6, DiskOrigin.RESTORED), (5, DiskOrigin.UNVERIFIED)],
 )
 def test_two_peers_are_rolled_back_while_those_that_remember_are_down(peer_count, origin):
     roll_back_two_peers(peer_count, origin)

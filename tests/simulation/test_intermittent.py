@@ -4,6 +4,7 @@ import pytest
 
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.relay import RelayChunk, RelayRequest
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -45,7 +46,7 @@ def test_round_is_final_at_the_quorum_of_all_peers_with_one_phone_awake_at_a_tim
     visit_in_turn(simulation, [QUORUM - 1])
 
     assert set(simulation.wait_for_round(1, 10).counted) == set(range(QUORUM))
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
     for phone in PHONES[:11]:  # with the last phone, 18 of 30 peers confirm
         start_peers(simulation, [phone])
         simulation.stop_peers([phone])

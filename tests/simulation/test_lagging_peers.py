@@ -7,13 +7,13 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Receipts, Upload
 from tallynet.protocol.messages.history import HistoryPage, LabelsReply
 from tallynet.protocol.messages.links import Ping, Pong
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
     get_status,
     join_peers,
-    list_abort_reasons,
     run_round,
     start_network,
     submit_votes,
@@ -46,7 +46,7 @@ def test_proposer_that_cannot_receive_the_labels_loses_its_role():
         submit_votes(simulation, range(5))
         simulation.wait_for_round(round_number, 120)
         simulation.wait_for_catch_up(set(range(5)) - {proposer}, 30)
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_counting_holder_that_receives_no_fragment_loses_its_task():
@@ -58,7 +58,7 @@ def test_counting_holder_that_receives_no_fragment_loses_its_task():
     submit_votes(simulation, range(10))
 
     assert set(range(10)) - {holder} <= simulation.wait_for_round(1, 110).counted.keys()
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_server_that_is_behind_blocks_no_join():
@@ -104,7 +104,7 @@ def test_peer_with_any_role_that_receives_no_full_sized_packet_causes_no_abort(p
     submit_votes(simulation, others)
 
     simulation.wait_for_round(1, 110)
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_phones_that_wait_for_a_server_exchange_no_padding():

@@ -9,6 +9,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.cell_log import CellLogReply, CellRequest
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
 from tests.simulation.support import (
@@ -78,7 +79,7 @@ def test_acknowledged_vote_is_counted_after_every_disk_is_replaced_in_turn(is_re
         replace_disk(simulation, server, backups[server] if is_restore else None)
 
     assert 5 in run_round(simulation, range(5)).counted
-    assert not (is_restore and list_abort_reasons(simulation))
+    assert not (is_restore and count_interruptions(simulation))
 
 
 @pytest.mark.parametrize("is_second_wiped", [False, True])
@@ -227,7 +228,7 @@ def test_removal_of_most_holders_takes_effect_while_rounds_continue():
     simulation.stop_peers(range(9))
 
     read_all_tallies(simulation)
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 @pytest.mark.usefixtures("unrecorded_sums")

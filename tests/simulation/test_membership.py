@@ -11,6 +11,7 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import HeartbeatReply
 from tallynet.protocol.placement import layout
 from tallynet.protocol.records.decision import Abort, Decision, Proposal, encode_proposal
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     FIXED_RATES,
@@ -18,7 +19,6 @@ from tests.simulation.support import (
     admit_votes,
     get_status,
     join_peers,
-    list_abort_reasons,
     list_running_peers,
     run_round,
     start_network,
@@ -152,13 +152,14 @@ def test_new_contact_does_not_restart_the_delay_of_a_join(monkeypatch):
     assert len(simulation.registered) == 15
 
 
+@pytest.mark.usefixtures("unrecorded_sums")  # the checkpoint for a sum would apply the removal
 def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quorum():
     simulation = start_network(8, FIXED_RATES)
     run_round(simulation, range(8))
     admit_votes(simulation, [0])
     simulation.request_removal(simulation.nodes[1].process, [7])
     simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds)
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
 
     simulation.wait_until(
         lambda: 7 not in simulation.registered, FIXED_RATES.membership_delay_seconds, "the removal"
@@ -166,7 +167,8 @@ def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quoru
     assert 0 in run_round(simulation, range(1, 7)).counted
 
 
-def test_each_round_gets_the_whole_delay_before_an_old_removal_aborts_it():
+@pytest.mark.usefixtures("unrecorded_sums")  # the checkpoint for a sum would apply the removal
+def test_each_round_gets_the_whole_delay_before_an_old_removal_interrupts_it():
     simulation = start_network(5, FIXED_RATES)
     simulation.network.lost_types = {ChangeRequest}
     admit_votes(simulation, [0])
@@ -174,11 +176,11 @@ def test_each_round_gets_the_whole_delay_before_an_old_removal_aborts_it():
     simulation.scheduler.advance_time(2 * FIXED_RATES.membership_delay_seconds)
     run_round(simulation, range(3))
     admit_votes(simulation, [0])
-    abort_count = len(list_abort_reasons(simulation))
+    interruption_count = count_interruptions(simulation)
     simulation.network.lost_types = set()
     simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds - 10)
 
-    assert len(list_abort_reasons(simulation)) == abort_count
+    assert count_interruptions(simulation) == interruption_count
     simulation.wait_until(lambda: 2 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 

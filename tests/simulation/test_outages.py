@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
@@ -84,7 +85,7 @@ def test_returned_server_causes_no_abort_if_the_others_have_the_margin():
     run_round(simulation, range(3, 10))
     start_peers(simulation, range(3))
     wait_for_shares(simulation, TIMEOUT_SECONDS)
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
 
 
 def test_server_that_keeps_failing_causes_ever_fewer_aborts():
@@ -96,7 +97,7 @@ def test_server_that_keeps_failing_causes_ever_fewer_aborts():
         else:
             simulation.start_peers([1])
         simulation.scheduler.advance_time(1)
-    assert 4 <= len(list_abort_reasons(simulation)) <= 14
+    assert 4 <= count_interruptions(simulation) <= 14
 
 
 def stop_only_holder_of_vote():
@@ -169,12 +170,15 @@ def test_holder_fetches_an_admitted_vote_whose_fragment_has_not_reached_it():
     assert VOTER in run_round(simulation, range(VOTER)).counted
 
 
-def test_removed_holders_of_an_aborted_attempt_leave_no_round_missing():
+@pytest.mark.parametrize("is_aborted", [False, True])
+def test_removed_holders_of_an_earlier_height_leave_no_round_missing(is_aborted):
     simulation = start_network(6, FIXED_RATES)
     simulation.add_node(build_member(6, is_intermittent=True))
     start_peers(simulation, [6])
     admit_votes(simulation, [6])
     simulation.stop_peers([6])
+    if is_aborted:
+        abort_attempt(simulation)
     join_peers(simulation, 4)
     remove_peers(simulation, range(2, 6), 200)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
@@ -233,7 +237,7 @@ def test_servers_that_a_leader_misses_cause_no_abort_in_each_round():
         simulation.scheduler.advance_time(15)
         submit_votes(simulation, range(12))
         simulation.wait_for_round(simulation.last_final_round + 1, TIMEOUT_SECONDS)
-    assert len(list_abort_reasons(simulation)) <= 2
+    assert len(list_abort_reasons(simulation)) <= 2 and count_interruptions(simulation) <= 3
 
 
 def test_omitted_servers_finish_a_round_that_the_only_holder_cannot_decide():

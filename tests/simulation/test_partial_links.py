@@ -7,6 +7,7 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.messages.cell_log import CellClosed
 from tallynet.protocol.placement.delegation import get_delegates
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -15,7 +16,6 @@ from tests.simulation.support import (
     admit_votes,
     count_sent_messages,
     get_status,
-    list_abort_reasons,
     run_round,
     start_network,
     start_peers,
@@ -37,7 +37,7 @@ def test_peers_that_reach_a_fifth_of_the_others_cause_no_abort(seed):
     simulation.wait_until(lambda: message_counts[CellClosed], TIMEOUT_SECONDS, "the Close")
 
     assert set(peers[12:]) <= simulation.wait_for_round(1, 30).counted.keys()
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_backup_admits_the_voters_of_a_leader_that_reaches_too_few_holders():
@@ -50,7 +50,7 @@ def test_backup_admits_the_voters_of_a_leader_that_reaches_too_few_holders():
     simulation.network.cuts.append(Cut(PeerSet.from_indices([leader]), blocked))
 
     assert {backup, *others} <= run_round(simulation, range(15)).counted.keys()
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 @pytest.mark.parametrize("reaches_leader", [False, True])

@@ -7,6 +7,7 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.links import Ping, Pong
 from tallynet.protocol.messages.tallying import FragmentsRequest, TaskRequest, TaskResult
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -15,7 +16,6 @@ from tests.simulation.support import (
     admit_votes,
     count_sent_messages,
     get_status,
-    list_abort_reasons,
     list_running_peers,
     run_round,
     start_network,
@@ -86,7 +86,7 @@ def test_tally_is_recomputed_if_a_poll_refutes_the_reports_of_a_minority(monkeyp
     simulation.network.lost_types.clear()
 
     assert len(simulation.wait_for_round(1, TIMEOUT_SECONDS).counted) == 10
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 @pytest.mark.parametrize("peer_count", [2, 5, 20])

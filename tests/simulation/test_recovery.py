@@ -31,6 +31,7 @@ from tallynet.protocol.placement import delegation
 from tallynet.protocol.roles.maintenance import catch_up
 from tallynet.protocol.services.routing import chunked_request, relay
 from tallynet.protocol.services.tallying import reconstruction
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -38,7 +39,6 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     deliver_message,
-    list_abort_reasons,
     run_round,
     start_network,
     submit_votes,
@@ -202,7 +202,7 @@ def test_loss_that_is_reported_only_briefly_causes_no_abort():
         simulation.scheduler.advance_time(FIXED_RATES.retry_delay_seconds + 1)
     simulation.scheduler.advance_time(10)
 
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_leader_without_a_majority_redirects_no_fragment():

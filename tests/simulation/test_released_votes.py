@@ -10,6 +10,7 @@ from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import FragmentsReply, TaskResult
 from tallynet.protocol.records.cell_log import get_vote_id
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.reference import hash_integers
 from tests.simulation.support import (
     PROMPT_CHANGES,
@@ -175,7 +176,7 @@ def test_counting_holder_that_reaches_only_the_proposer_causes_no_abort():
     cut_links(simulation, cell.holders[:1], set(others) - {proposer})
 
     simulation.wait_for_round(1, 60)
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 @pytest.mark.parametrize("is_source_stopped", [False, True])
@@ -209,7 +210,7 @@ def test_delegate_that_hears_five_of_seven_holders_aborts_no_attempt(monkeypatch
     submit_votes(simulation, [*servers, *phones[:2]])
 
     assert voter in simulation.wait_for_round(1, TIMEOUT_SECONDS).counted
-    assert message_counts[CellClosed] and list_abort_reasons(simulation) == []
+    assert message_counts[CellClosed] and count_interruptions(simulation) == 0
 
 
 def test_recovered_votes_count_after_their_count_has_failed_for_25_minutes():

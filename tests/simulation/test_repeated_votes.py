@@ -161,7 +161,9 @@ def test_second_vector_is_refused_in_the_open_round_after_a_lost_disk():
     start_peers(simulation, [voter])
 
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
-    join_peers(simulation, 1)  # the abort must not revive the refused vector
+    join_peers(simulation, 1)
+    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    abort_attempt(simulation)  # it must not revive the refused vector
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
 
 

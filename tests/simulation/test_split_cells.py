@@ -3,6 +3,7 @@
 import pytest
 
 from tallynet.protocol.messages.dispersal import CellView
+from tallynet.simulation.budgets import count_interruptions
 from tests.simulation.support import (
     FIXED_RATES,
     TIMEOUT_SECONDS,
@@ -41,7 +42,7 @@ def test_blocked_voters_cause_no_abort_while_they_would_not_complete_the_quorum(
     submit_votes(simulation, [*first_cell[:4], *second_cell[4:]])
     simulation.scheduler.advance_time(160)
 
-    assert list_abort_reasons(simulation) == []
+    assert count_interruptions(simulation) == 0
 
 
 def test_proposer_that_misses_its_cell_causes_at_most_one_abort():

@@ -43,10 +43,12 @@ def is_round_missing(simulation, peers):
     return any(get_status(simulation, peer).first_missing_round == 1 for peer in peers)
 
 
-def check_round_stays_missing(simulation, peers, seconds):
+def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
+    """With `summed_voter`, a recorded sum that has its vote may end the wait."""
     for _ in range(2 * seconds):
         simulation.scheduler.advance_time(0.5)
-        assert is_round_missing(simulation, peers) or simulation.chain.epoch.ledger.sum
+        if summed_voter is None or summed_voter not in simulation.chain.epoch.ledger.summed_voters:
+            assert is_round_missing(simulation, peers)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -124,7 +126,7 @@ def test_old_holders_stop_during_the_carry_over_of_a_larger_network(
     servers = list_running_peers(simulation)
     simulation.stop_peers(holders)
     simulation.network.lost_types.clear()
-    check_round_stays_missing(simulation, list_running_peers(simulation), 40)
+    check_round_stays_missing(simulation, list_running_peers(simulation), 40, summed_voter=voter)
     start_peers(simulation, holders)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 

@@ -11,6 +11,7 @@ from tallynet.protocol.messages.relay import RelayRequest
 from tallynet.protocol.messages.reports import InputLost
 from tallynet.protocol.messages.tallying import ClosedSetReply, FragmentsReply, FragmentsRequest
 from tallynet.protocol.services.tallying import vote_store
+from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.margins import wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
@@ -206,7 +207,7 @@ def test_tally_is_recomputed_while_all_holders_of_a_cell_are_down(
     holders = list_first_holders(simulation)
     (simulation.cut_off_peers if is_cut else simulation.stop_peers)(holders)
     simulation.scheduler.advance_time(30)
-    assert not list_abort_reasons(simulation)
+    assert count_interruptions(simulation) == 0
 
     read_tally(simulation, phones[0] if is_reader_a_phone else min({*servers} - {*holders}), 1)
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)
@@ -234,4 +235,4 @@ def test_report_of_running_holders_causes_no_abort():
         deliver_message(simulation, phones[0], phones[0], report)
         simulation.scheduler.advance_time(1)
 
-    assert counts[RelayRequest] and not list_abort_reasons(simulation)
+    assert counts[RelayRequest] and count_interruptions(simulation) == 0

@@ -22,7 +22,8 @@ _QUIET_SECONDS = 120
 _EXTRA_PEER_COUNT, _EXTRA_SECONDS = 4, 10
 
 
-def _count_aborts(simulation: Simulation) -> int:
+def count_interruptions(simulation: Simulation) -> int:
+    """Count the aborts and the checkpoints, except those that only record a final round's sum."""
     return sum(
         isinstance(item.outcome, Abort | Checkpoint) and not _only_records_final_sums(item)
         for item in simulation.chain.decisions
@@ -44,7 +45,7 @@ def _only_records_final_sums(decision: Decision) -> bool:
 def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[None]:
     network, settings = simulation.network, simulation.scenario.genesis.settings
     start_time, start_round = simulation.scheduler.now, simulation.last_final_round
-    start_abort_count = _count_aborts(simulation)
+    start_abort_count = count_interruptions(simulation)
     simulation.reset_counters()
     yield
     seconds, peer_count = simulation.scheduler.now - start_time, len(simulation.nodes)
@@ -56,7 +57,7 @@ def enforce_budgets(simulation: Simulation, max_abort_count: float) -> Iterator[
         (
             "the network",
             "aborts and checkpoints",
-            _count_aborts(simulation) - start_abort_count,
+            count_interruptions(simulation) - start_abort_count,
             max_abort_count,
         )
     ]

@@ -1,0 +1,22 @@
+# hang-222: a fold delays the catch-up on thin links (open)
+
+## Found
+
+By `test_round_outlasts_a_long_carry_over` in `tests/simulation/test_crash_loops.py`. Every uplink has 64 kbit/s, and one server keeps starting with
+an empty disk. The round is decided within its 600 s. But with 5 servers, that server and all 12 phones then still report `catching_up` after 90 s (simulated).
+`c73fe01`, which has no folds, passes that case. The case with 3 servers also exceeds the 90 s; on `c73fe01` it failed earlier, by hang-183.
+
+## Cause
+
+The messages of the proof of freshness queue behind the fold of the final round. Most of that traffic is `FragmentsReply`, for an executor that has lost its disk
+and so rebuilds every vote; `StoreBlob` follows. Those replies are not paced.
+
+## Failed attempts
+
+1. **No new fold of a final round for 60 s while a proof is pending.** It fixed a case with 7 servers, broke the one with 3, and left the one with 5.
+2. **Also no fold of an open round that has enough votes.** It changed nothing.
+3. **A limit of 150 s in the test.** That hid the bug, and was [taken back](../decisions/ported-fault-tests.md).
+
+## Test
+
+Two cases of that test are expected to fail, with the limit of 90 s.
