@@ -19,6 +19,7 @@ A message is held out if a keyed hash of its words and of its number among ident
 ## Costs
 
 - A long text now withholds a tenth, where it withheld at most 2,000 words.
-- Held-out messages have learned neighbors, so their accuracy overstates that on later text. `learn evaluate` says so.
+- Held-out messages have learned neighbors, so their accuracy overstates that on later text. `learn evaluate` says so. On 68 phones of seed 11, the count model had 16.67% on held-out
+  messages and 15.14% on later text; with labels, 18.05% and 16.65%. So the gain is not overstated: 1.38 against 1.51, with a standard error of 0.11.
 - An upgraded phone starts with a hundredth of its text held out.
 - The tests of the alignment asserted exact counts of a held-out end. They are replaced by `test_held_out.py`, which makes the same edits and asserts that no voted message is held out.

@@ -80,3 +80,8 @@ The offsets are fitted by likelihood, so they undo a part of the ranking term. T
 | both, with 0.5 | 18.63 | 199.0 |
 
 Both are adopted, for 1% of perplexity; the coefficients were not fitted again. So the reported seeds have been evaluated twice. No value was chosen on them, but their first result prompted this step.
+
+The second evaluation gave **1.17** (1.27, 1.09 and 1.16), from 17.56 to 18.73, and FedAdam 1.42. The goal is missed. The perplexity now falls by 6.1%, not 7.3%, and after round 1 it
+rises by 2.6%, not 1.0%, although top-1 gains 0.22 there. Phones select by perplexity, so they refuse more early models that would suggest better. Selecting by the unbiased mixture was not tried.
+
+The reported bytes fell from 3.6 to 1.1 MB only because the measure changed: from the TCP payload of real peers to the encoded votes and labels, as for FedAdam. The traffic of real peers was not measured again.

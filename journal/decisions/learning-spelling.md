@@ -43,3 +43,4 @@ suggested, and the capitalized one on a tie.
 ## Result
 
 On seed 1 of the real text (553 phones, 20 rounds), the trie elects 8,068 words with the same 6% of the probes. Whole words elected 1,985, since each took 16 probes whether or not anybody shared it.
+On seed 11 it elects 8,090. Only 8% of them arrive in the fewest possible rounds, and the median is 5 rounds late. Competition for probes is the likely cause; more spelling probes were not tried.
