@@ -437,3 +437,38 @@ def test_lost_labels_are_reported_and_can_be_skipped():
     assert reply.code == "labels_lost"
     reply = fleet.send_request(phone, 0, phone.build_state_request(0, backlog=1))
     assert reply.statement.round_number == KEYFRAME_INTERVAL
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hang-311: a result is served only with its labels"
+)
+def test_phone_can_skip_the_last_final_round_if_its_labels_and_its_tally_are_lost():
+    fleet = Fleet(server_count=4)
+    fleet.run_round(1)
+    fleet.advance_time(120)  # the tally is stored, and the votes are erased
+    fleet.simulation.stop_peers(fleet.servers)
+    for server in fleet.servers:
+        storage = fleet.simulation.nodes[server].storage
+        storage.apply_batch(WriteBatch({}, truncations={Table.LABELS: 2, Table.BLOB: 2}))
+    fleet.simulation.start_peers(fleet.servers)
+    fleet.advance_time(300)
+    phone = fleet.create_phone(fleet.phones[0].index)
+    (reply,) = fleet.send_with_failover([phone], lambda p: p.build_state_request(0, backlog=1))
+    assert reply.code == "200"
+
+
+def test_confirmations_of_removed_phones_do_not_count():
+    fleet = Fleet(server_count=4, phone_count=36)
+    fleet.submit_votes(fleet.phones, 1)
+    fleet.wait_for_decision(1)
+    fleet.confirm_result(fleet.phones[:14], 1)
+    simulation, process = fleet.simulation, fleet.simulation.nodes[0].process
+    removals = [Removal(phone.index, is_loss_confirmed=True) for phone in fleet.phones[:10]]
+    signed_removals = list(map(simulation.sign_change, removals))
+    process.add_event("removal", process.peer.requests.submit_removals, signed_removals)
+    fleet.wait_until(lambda: len(simulation.registered) == 30, 600)
+    fleet.advance_time(3)
+    for phones, expected_round in ((fleet.phones[14:20], 0), (fleet.phones[20:], 1)):
+        fleet.confirm_result(phones, 1)
+        fleet.advance_time(30)
+        assert fleet.get_peer(0).last_final_round == expected_round
