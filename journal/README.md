@@ -38,6 +38,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [One HTTP server](decisions/http-server.md)
 - [Who is at the other end](decisions/identity.md)
 - [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
+- [An independent check of the gateways](decisions/independent-check-of-the-gateway.md)
 - [The independent check](decisions/independent-check.md)
 - [Peers that are usually off](decisions/intermittent-peers.md)
 - [Sending the labels down the tree](decisions/label-delivery.md)
@@ -228,6 +229,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-222: a fold delays the catch-up on thin links (open)](bugs/hang-222-fold-delays-the-catch-up.md)
 - [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
 - [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
+- [hang-311: a phone cannot pass the last decided round if its labels are lost](bugs/hang-311-phone-cannot-skip-the-last-lost-labels.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
