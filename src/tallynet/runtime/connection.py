@@ -39,6 +39,7 @@ from tallynet.runtime.sockets import (
     count_kernel_bytes,
     disable_keepalive,
     enable_keepalive,
+    is_closing,
     read_tcp_state,
     set_user_timeout,
 )
@@ -169,7 +170,7 @@ class Connection(asyncio.Protocol):
 
     def extend_timeouts(self, is_extended: bool) -> None:
         was_extended, self._is_timeout_extended = self._is_timeout_extended, is_extended
-        if is_extended != was_extended and self.is_connected and not self._stream.is_closing():
+        if is_extended != was_extended and self.is_connected and not is_closing(self._stream):
             limits = self._owner.limits
             extension = limits.congestion_extension_seconds if is_extended else 0
             set_user_timeout(self._stream, limits.unacknowledged_timeout_seconds + extension)

@@ -20,6 +20,11 @@ class TcpState(NamedTuple):
     probe_count: int = 0  # unanswered; TCP probes if the own host's queue drops a new segment
 
 
+def is_closing(stream: asyncio.BaseTransport) -> bool:
+    """A cancelled `create_connection` closes uvloop's socket, but leaves `is_closing` False."""
+    return stream.is_closing() or stream.get_extra_info("socket").fileno() < 0
+
+
 def set_user_timeout(stream: asyncio.BaseTransport, timeout_seconds: float) -> None:
     """Make the kernel fail the connection once sent data is unacknowledged for that long."""
     if sys.platform in _LINUX_PLATFORMS:
@@ -43,7 +48,7 @@ def disable_keepalive(stream: asyncio.BaseTransport) -> None:
 
 def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
     """Return the default state on other systems than Linux, and for a stream that is closing."""
-    if sys.platform not in _LINUX_PLATFORMS or stream.is_closing():
+    if sys.platform not in _LINUX_PLATFORMS or is_closing(stream):
         return TcpState()
     tcp_socket = stream.get_extra_info("socket")
     data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
@@ -53,7 +58,7 @@ def read_tcp_state(stream: asyncio.BaseTransport) -> TcpState:
 
 def count_kernel_bytes(stream: asyncio.BaseTransport) -> int:
     """Return the bytes that the kernel has not sent or had acknowledged; 0 where it cannot tell."""
-    if sys.platform not in _LINUX_PLATFORMS or stream.is_closing():
+    if sys.platform not in _LINUX_PLATFORMS or is_closing(stream):
         return 0
     result = fcntl.ioctl(stream.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
     return int.from_bytes(result, sys.byteorder)
