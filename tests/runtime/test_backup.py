@@ -12,7 +12,7 @@ import pytest
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.interface import Key, Table, WriteBatch
-from tallynet.runtime import host_record
+from tallynet.runtime import backup, host_record
 from tallynet.runtime.commit_counter import CommitRecord, write_commit_record
 from tallynet.runtime.database import Owner
 from tallynet.runtime.directory import load_peer_directory
@@ -148,6 +148,24 @@ async def test_backup_has_the_blobs(peer_path, tmp_path):
     key = Key(Table.BLOB, 1, b"name")
     with open_peer(peer_path) as storage:
         await write_batch(storage, WriteBatch({key: b"value"}, {}))
+    await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
+    with open_peer(tmp_path / "backup") as storage:
+        assert storage.read_row(key) == b"value"
+
+
+@run_async
+async def test_backup_has_a_blob_that_is_deleted_after_the_copy_of_the_database(
+    peer_path, tmp_path, monkeypatch
+):
+    key, copy_database = Key(Table.BLOB, 1, b"name"), backup._copy_database
+    with open_peer(peer_path) as storage:
+        await write_batch(storage, WriteBatch({key: b"value"}, {}))
+
+    def copy_and_delete_blobs(*paths):
+        copy_database(*paths)
+        shutil.rmtree(peer_path / "state/blobs")
+
+    monkeypatch.setattr(backup, "_copy_database", copy_and_delete_blobs)
     await asyncio.to_thread(run_command, "peer", "backup", peer_path, tmp_path / "backup")
     with open_peer(tmp_path / "backup") as storage:
         assert storage.read_row(key) == b"value"

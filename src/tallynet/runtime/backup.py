@@ -54,9 +54,12 @@ def back_up_peer(peer_path: Path, output_directory: Path) -> None:
         destination = staging_path / STATE_NAME / DATABASE_NAME
         commit_count = _read_commit_count(source)
         try:
-            _copy_database(source, destination)
-            asyncio.run(_verify_database(destination, owner, commit_count))
+            # A sum that the database names may be replaced and deleted right after its copy, or
+            # may have been stored just before it.
             copy_blob_files(directory.state_path, staging_path / STATE_NAME)
+            _copy_database(source, destination)
+            copy_blob_files(directory.state_path, staging_path / STATE_NAME)
+            asyncio.run(_verify_database(destination, owner, commit_count))
         except DatabaseDamagedError as error:
             raise OperatorError(
                 f"{source} is damaged: {error}. Restart the peer, which repairs it, and repeat "

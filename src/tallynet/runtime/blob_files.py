@@ -100,7 +100,7 @@ class BlobFiles:
 
 
 def copy_blob_files(state_path: Path, destination_state_path: Path) -> None:
-    """Copy the database first: a running peer has the blobs before the decision that names them."""
+    """Copy the blobs that the destination lacks. A running peer may add and delete some."""
     source, destination = (
         state_path / BLOB_DIRECTORY_NAME,
         destination_state_path / BLOB_DIRECTORY_NAME,
@@ -108,10 +108,11 @@ def copy_blob_files(state_path: Path, destination_state_path: Path) -> None:
     with translate_errors(destination):
         for directory, _, names in os.walk(source):
             target = destination / Path(directory).relative_to(source)
-            target.mkdir(PRIVATE_DIRECTORY_MODE)
+            target.mkdir(PRIVATE_DIRECTORY_MODE, exist_ok=True)
             for name in filter(_NAME_PATTERN.fullmatch, names):
-                with contextlib.suppress(FileNotFoundError):  # its round has expired since
-                    shutil.copy(Path(directory, name), target)
+                with contextlib.suppress(FileNotFoundError):  # it has expired or is replaced
+                    if not (target / name).exists():
+                        shutil.copy(Path(directory, name), target)
 
 
 def split_batch(batch: WriteBatch) -> tuple[WriteBatch, WriteBatch]:
