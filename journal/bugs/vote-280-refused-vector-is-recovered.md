@@ -30,3 +30,8 @@ submitted before its voter had any acknowledgement.
 ## Test
 
 `test_refused_vector_is_not_recovered_from_holders_without_the_log`, and the simulator's `refusal` check.
+
+## A second order of events
+
+Found by reading, and not reproduced: a voter saves a second vector after an abort, a checkpoint recovers the first, and the second gets 409. Another abort
+then releases the first, and the voter submits the saved one by itself. A listed voter now answers 202 for the vector that it has saved, until the round is final.

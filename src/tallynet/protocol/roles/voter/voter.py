@@ -92,7 +92,7 @@ class Voter:
         self._synced_digest = b""  # of the vote that was fsynced last
         self._vector: Vector | None = None  # of `_saved`, unless that was read from the disk
         self._saved = saved = read_saved_vote(disk, epoch.round_number)
-        if saved is not None and not self.is_listed:
+        if saved is not None:
             heights = reversed(range(saved.height, epoch.height))
             rows = (disk.read_row(Key(Table.ADMISSION, height)) for height in heights)
             admitted_id = next(filter(None, rows), None)
@@ -141,7 +141,9 @@ class Voter:
 
     def _check_listed_vote(self, vote: Vote) -> VoteResult:
         state = self._listed_vote.compare_vote(self._epoch.round_number, vote.digest)
-        if state is VoteState.ALREADY_VOTED:
+        # A saved vector is submitted again if an abort releases the listed one.
+        is_saved = self._saved is not None and self._saved.digest == vote.digest
+        if state is VoteState.ALREADY_VOTED and not is_saved:
             return VoteResult(state)
         if state is VoteState.ACKNOWLEDGED:
             if self._saved is None or self._saved.digest != vote.digest:
