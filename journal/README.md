@@ -12,7 +12,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [The baseline](decisions/baseline.md)
 - [Blobs, their keepers, and the erasure of votes](decisions/blobs.md)
 - [The bridge: which parameters to merge, and how](decisions/bridge.md)
-- [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md)
+- [The search for a vote to carry over backs off without limit](decisions/carry-search-backoff.md) (superseded by [the ledger](decisions/ledger.md))
 - [Naming the chain in every message, and hashing stored bytes](decisions/chain-identity.md)
 - [Class names, and the arrays of a learner](decisions/class-names.md)
 - [Rosters, and 40,000 peer directories](decisions/cluster-init.md)
@@ -174,6 +174,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [disk-300, disk-301: a restore changed final labels once the host's records were gone](bugs/disk-300-restore-without-a-host-record.md)
 - [disk-302: `chown -R` or a logout stopped a network that had its quorum](bugs/disk-302-chown-or-logout-stops-a-network.md)
 - [disk-303: votes outlived their retention in `damaged-N/`](bugs/disk-303-votes-stay-in-damaged-files.md)
+- [disk-304: a backup could lack the sum that its database names](bugs/disk-304-backup-misses-a-replaced-sum.md)
 - [hang-1: a round with its quorum stays open after the always-on peers restart](bugs/hang-1-restart-leaves-round-open.md)
 - [hang-2: a proposer that is one height behind stalls every peer](bugs/hang-2-lagging-proposer.md)
 - [hang-3: a counting holder behind a path MTU black hole stalls the round](bugs/hang-3-mtu-black-hole.md)
@@ -195,7 +196,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-51: the phones of a cell with fewer than three servers ping other phones for ever](bugs/hang-51-phones-ping-phones.md)
 - [hang-52: partly connected servers make the aborts repeat one or two layouts](bugs/hang-52-alternating-layouts.md)
 - [hang-60: a poll with fallbacks takes minutes to complete](bugs/hang-60-nested-relay-fallbacks.md)
-- [hang-61: a peer that keeps returning holds a cell open for ever](bugs/hang-61-endless-carry-over.md)
+- [hang-61: a peer that keeps returning holds a cell open for ever](bugs/hang-61-endless-carry-over.md) (superseded by [the ledger](decisions/ledger.md))
 - [hang-62: phones reach their leader, but no holder](bugs/hang-62-leader-without-holders.md)
 - [hang-63: the pings of many phones fill a server's thin uplink](bugs/hang-63-pings-fill-a-thin-uplink.md)
 - [hang-64: a voter stays with a leader that reaches too few holders](bugs/hang-64-voter-stays-with-a-blocked-leader.md)
@@ -207,7 +208,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-80: slow phones kept idle servers overloaded](bugs/hang-80-slow-phones-look-like-an-overload.md)
 - [hang-90: no phone dialled a returned server that reached only the phones, so a connected quorum stalled](bugs/hang-90-phones-dial-no-omitted-server.md)
 - [hang-110: brief suspicions of a leader kept its backup from ever taking over](bugs/hang-110-suspicions-restart-the-takeover.md)
-- [hang-130: phones that keep joining aborted every attempt before its carry-over ended](bugs/hang-130-joins-restart-the-carry-over.md)
+- [hang-130: phones that keep joining aborted every attempt before its carry-over ended](bugs/hang-130-joins-restart-the-carry-over.md) (superseded by [the ledger](decisions/ledger.md))
 - [hang-131: confirmations did not pass between servers that only phones link](bugs/hang-131-confirmations-do-not-cross-phones.md)
 - [hang-132: a tally that needs over 300 s was aborted in every attempt](bugs/hang-132-slow-tally-aborts-every-attempt.md)
 - [hang-133: a round of a bare quorum of a large fleet misses the simulator's limit](bugs/hang-133-slow-round-of-a-bare-quorum.md)
@@ -215,7 +216,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-140: a phone's report kept a cell open whose servers the proposer did not reach](bugs/hang-140-phone-hides-unreachable-cell.md)
 - [hang-141: finished attempts were aborted, because their result was proposed in a superseded ballot](bugs/hang-141-result-proposed-in-superseded-ballot.md)
 - [hang-142: a wiped phone of the simulator knew none of the servers that had joined](bugs/hang-142-simulated-wipe-lost-contacts.md)
-- [hang-150: a cell with all possible votes waited 6 minutes for a tunnel whose forwarder had stopped](bugs/hang-150-search-waits-for-an-unneeded-tunnel.md)
+- [hang-150: a cell with all possible votes waited 6 minutes for a tunnel whose forwarder had stopped](bugs/hang-150-search-waits-for-an-unneeded-tunnel.md) (superseded by [the ledger](decisions/ledger.md))
 - [hang-151: waiting phones kept a cell without a quorum of holders from being aborted](bugs/hang-151-phones-deny-a-blocked-cell.md)
 - [hang-180: after a partition had healed, a large fleet overloaded itself](bugs/hang-180-traffic-after-a-partition.md)
 - [hang-181: a proposer waited 45 s for a competitor that had stopped](bugs/hang-181-backoff-after-a-partition.md)
@@ -223,13 +224,14 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-183: a leader that keeps losing its disk stalls a slow carry-over](bugs/hang-183-crash-loop-of-a-leader.md)
 - [hang-184: `first_missing_round` stayed set for minutes after a partition](bugs/hang-184-stale-suspicions-end-one-by-one.md)
 - [hang-200: each attempt rebuilt and kept the layouts of all earlier ones](bugs/hang-200-layouts-of-aborted-attempts.md)
-- [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md)
-- [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md)
+- [hang-201: holders reread the fragments of all aborted attempts every 8 s](bugs/hang-201-search-rereads-fragments.md) (superseded by [the ledger](decisions/ledger.md))
+- [hang-220: a late route to a removed server ended a peer](bugs/hang-220-late-route-to-a-removed-server.md) (superseded by [the ledger](decisions/ledger.md))
 - [hang-221: a proposer in a crash loop stalls a round (open)](bugs/hang-221-crash-loop-of-a-proposer.md)
 - [hang-222: a fold delays the catch-up on thin links (open)](bugs/hang-222-fold-delays-the-catch-up.md)
 - [hang-300: an outage is measured as a slow link](bugs/hang-300-outage-measured-as-slow-link.md)
 - [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
 - [hang-311: a phone cannot pass the last decided round if its labels are lost](bugs/hang-311-phone-cannot-skip-the-last-lost-labels.md)
+- [hang-320: the transfer monitor read a closed socket](bugs/hang-320-monitor-reads-a-closed-socket.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
@@ -354,8 +356,8 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ops-104: a repeated `cluster recover` did not report reverted key orders](bugs/ops-104-repeated-recovery-hides-key-orders.md)
 - [ops-160: while a round awaited confirmations, `membership list` omitted a peer and `cluster recover` named the wrong round](bugs/ops-160-commands-during-confirmations.md)
 - [ops-161: dozens of aborts in one round overload the servers of a large fleet](bugs/ops-161-many-aborts-overload-servers.md)
-- [ops-190: lost recent labels made a recovery impossible](bugs/ops-190-lost-labels-block-recovery.md)
-- [ops-191: discarding rounds hid the kept one, or a server's own join](bugs/ops-191-discarded-rounds.md)
+- [ops-190: lost recent labels made a recovery impossible](bugs/ops-190-lost-labels-block-recovery.md) (superseded by [the codec's reset](decisions/codec-reset.md))
+- [ops-191: discarding rounds hid the kept one, or a server's own join](bugs/ops-191-discarded-rounds.md) (superseded by [the codec's reset](decisions/codec-reset.md))
 - [ops-300: the documented cleanup removed every original server](bugs/ops-300-refused-batch-removes-the-servers.md)
 - [ops-301: the status showed wrong vote counts](bugs/ops-301-status-showed-wrong-counts.md)
 - [page-1: a stall was called a usual wait](bugs/page-1-stall-called-usual-wait.md)
@@ -390,7 +392,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-19: removing 160 of 170 servers made tallies unreadable](bugs/ret-19-large-removal-batch.md)
 - [ret-30: a handover ignored the acknowledged votes of the open round](bugs/ret-30-open-round-votes.md)
 - [ret-31, ret-32: after an outage, one disk had the only copy while `first_missing_round` was null](bugs/ret-31-returned-server-has-no-share.md)
-- [ret-33: a stopped server was removed with the only copy of the open round's votes](bugs/ret-33-removal-without-a-carry-over.md)
+- [ret-33: a stopped server was removed with the only copy of the open round's votes](bugs/ret-33-removal-without-a-carry-over.md) (superseded by [the ledger](decisions/ledger.md))
 - [ret-34: a wiped peer could not find the replaced servers](bugs/ret-34-wiped-peer-lacks-contacts.md)
 - [ret-35: a lost tally that a backup brought back was never repaired](bugs/ret-35-lost-tally-returns.md)
 - [ret-36: an unrecorded `--confirm-loss` was reported as recorded](bugs/ret-36-unrecorded-confirmation.md)
@@ -416,6 +418,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [ret-110: losing every copy of a recent round's labels stops the network for good](bugs/ret-110-lost-recent-labels-stop-the-network.md)
 - [ret-240: a server does not fetch lost labels from running phones](bugs/ret-240-lost-labels-not-fetched-from-running-phones.md)
 - [ret-241: discarded rounds return without their tallies](bugs/ret-241-discarded-rounds-return-without-tallies.md)
+- [ret-280: a readable tally was reported as lost](bugs/ret-280-replaced-sum-reported-as-lost.md)
 - [sim-50: two checks of the simulator refused correct runs](bugs/sim-50-two-false-violations.md)
 - [sim-400: a late request for a fold counted as a message without authorization](bugs/sim-400-late-fold-request-counted-as-refused.md)
 - [trust-1: one message from a modified phone forges a round](bugs/trust-1-one-phone-forges-a-round.md)
@@ -432,14 +435,14 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [vote-30: votes are not carried over although a holder with a full copy has returned](bugs/vote-30-returned-holder-is-not-asked.md)
 - [vote-31: the round stays undecided if the proposer and the leader crash during the proposal](bugs/vote-31-roles-lost-during-proposal.md)
 - [vote-32: a round stays open after its first leader and proposer return](bugs/vote-32-both-backups-yield.md)
-- [vote-33: a carry-over saturates thin links, and its timeout drops acknowledged votes](bugs/vote-33-slow-carry-over.md)
+- [vote-33: a carry-over saturates thin links, and its timeout drops acknowledged votes](bugs/vote-33-slow-carry-over.md) (superseded by [the ledger](decisions/ledger.md))
 - [vote-34: a leader's power loss between rounds excluded the running phones](bugs/vote-34-power-loss-between-rounds.md)
 - [vote-35: a refused vector replaced the acknowledged one after an abort](bugs/vote-35-refused-vector-takes-the-slot.md)
 - [vote-50: a server that reached only the phones aborted an attempt, which dropped acknowledged votes](bugs/vote-50-omitted-server-aborts-a-healthy-attempt.md)
 - [vote-60: a vote of a final round was acknowledged before its admission was durable](bugs/vote-60-answer-before-fsync.md)
 - [vote-100: the request that submitted a counted vote got 409 `vote_unknown`](bugs/vote-100-counted-vote-gets-vote-unknown.md)
 - [vote-101: a cell closed without acknowledged votes although their holders were running](bugs/vote-101-running-holder-counts-as-unreachable.md)
-- [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md)
+- [vote-150: a forwarder can replay a tunnel frame](bugs/vote-150-forwarder-replays-a-frame.md) (superseded by [the ledger](decisions/ledger.md))
 - [vote-260: a half-open dial excludes a running server from a round](bugs/vote-260-half-open-dial.md)
 - [vote-280: a vector that got 409 was counted](bugs/vote-280-refused-vector-is-recovered.md)
 - [vote-300: the straggler timeout cuts off a vote that was submitted in time](bugs/vote-300-straggler-timeout-cuts-off-an-upload.md)

@@ -1,5 +1,7 @@
 # hang-130: phones that keep joining aborted every attempt before its carry-over ended
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 ## Found
 
 The tester of the core, a model, on real processes and with no fault. Three servers had 256 kbit/s, and a new phone joined every 15 s.

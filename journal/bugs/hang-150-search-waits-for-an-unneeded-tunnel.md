@@ -1,5 +1,7 @@
 # hang-150: a cell with all possible votes waited 6 minutes for a tunnel whose forwarder had stopped
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 - **Found by:** the tester of routes, a model, on real processes. The fix of [vote-101](vote-101-running-holder-counts-as-unreachable.md) had caused it.
 - **Symptom:** 3 of 6 servers reached only one phone, which was killed 3 s after the abort. The round was final at 387 s, and at 56 s before that fix.
 - **Cause:** A search needed the answers of 4 holders to conclude that a peer had not voted. So it waited for the tunnels, whose timeouts allow for

@@ -1,5 +1,7 @@
 # hang-201: holders reread the fragments of all aborted attempts every 8 s
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 - **Found by:** the tester of fleets, a model, by reading. A developer, a model, counted the reads in the simulator.
 - **Symptom:** After 8 aborts, each holder read each aborted height's fragments twice in one short carry-over. The 24,000
   full-size votes of a quorum of 40,000 phones are over 2 GB for each height. No run had that size.

@@ -1,5 +1,7 @@
 # hang-220: a late route to a removed server ended a peer
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 ## Found
 
 A model, by reading. A developer, also a model, showed it in the simulator with injected route messages; it was not shown on real processes.

@@ -1,5 +1,7 @@
 # hang-61: a peer that keeps returning holds a cell open for ever
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 - **Found by:** a search of new simulator seeds (503265). A developer, a model, traced it.
 - **Symptom:** After an abort, with partial links outside a connected quorum, one cell was "still closing" for over 9 minutes.
 - **Cause:** The leader repeats its failed searches whenever a silent holder's state changes or the count of reachable peers grows, and

@@ -1,5 +1,7 @@
 # ops-190: lost recent labels made a recovery impossible
 
+Superseded by [the codec's reset](../decisions/codec-reset.md).
+
 - **Found by:** the tester of the operator's tools, a model, on real processes.
 - **Symptom:** After one flipped bit in the recent labels of the only surviving server, `cluster recover` timed out, although the status recommended it.
   A second, intact survivor that was one round behind could not recover either.

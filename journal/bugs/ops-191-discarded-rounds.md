@@ -1,5 +1,7 @@
 # ops-191: discarding rounds hid the kept one, or a server's own join
 
+Superseded by [the codec's reset](../decisions/codec-reset.md).
+
 - **Found by:** the tester of [ops-190](ops-190-lost-labels-block-recovery.md), a model, on real processes.
 - **Symptoms:** With intermittent phones, the last kept round answered `not_final` until most phones had visited again. And a survivor that had joined
   in a discarded round became `not_registered`, which the prompt had not said.

@@ -1,5 +1,7 @@
 # ret-33: a stopped server was removed with the only copy of the open round's votes
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 ## Found
 
 A tester, a model. One server acknowledged votes during an outage of the others, and stopped. The others returned, and its removal

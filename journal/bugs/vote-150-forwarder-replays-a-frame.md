@@ -1,5 +1,7 @@
 # vote-150: a forwarder can replay a tunnel frame
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 - **Found by:** a developer, a model, who compared the tunnels with the promise that traffic cannot be replayed. It is open.
 - **Symptom:** A server accepts the same `TunnelFrame` twice. That takes a registered peer with a modified program, since Noise protects each hop
   against all others.

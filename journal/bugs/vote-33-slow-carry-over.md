@@ -1,5 +1,7 @@
 # vote-33: a carry-over saturates thin links, and its timeout drops acknowledged votes
 
+Superseded by [the ledger](../decisions/ledger.md).
+
 **Found by** the tester of the operator's tools, a model.
 
 **Symptom.** After an abort on rate-limited links, a cell closed without acknowledged votes that could be rebuilt.

@@ -1,5 +1,7 @@
 # The search for a vote to carry over backs off without limit
 
+Superseded by [the ledger](ledger.md).
+
 - **Found by:** a reader, a model, as a lead. A developer, a model, reproduced it in the simulator.
 - **Symptom:** The old holders answer pings but no search for 25 minutes. After the heal, the round stays below its
   quorum, which needs the votes of sleeping phones, for over 150 s.
