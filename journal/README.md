@@ -232,6 +232,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [hang-310: after a recovery, phones never confirm a decided round again](bugs/hang-310-recovery-loses-confirmations.md)
 - [hang-311: a phone cannot pass the last decided round if its labels are lost](bugs/hang-311-phone-cannot-skip-the-last-lost-labels.md)
 - [hang-320: the transfer monitor read a closed socket](bugs/hang-320-monitor-reads-a-closed-socket.md)
+- [hang-400: with partial links, the fold of a recovered batch never ends](bugs/hang-400-fold-waits-behind-partial-links.md)
 - [learn-1: A pipeline that transforms in place voted wrong classes](bugs/learn-1-in-place-transformers.md)
 - [learn-2: Swapped class numbers were counted together](bugs/learn-2-swapped-class-numbers.md)
 - [learn-3: A round was skipped if the rollback failed too](bugs/learn-3-failed-rollback.md)
