@@ -8,6 +8,61 @@ promise. A reviewer, a model that had written none of those changes, checked eac
 1. Read every changed or deleted line of `tests/`, `spec/`, the simulator and the harness.
 2. Where a test had been weakened, run its released form against the new code.
 3. Record the kinds of the decisions that each directed simulation produces, on `c73fe01` and now, and read the tests for which they differ.
+4. For the ports about restored disks and recovered votes, break the product with a seeded bug, and see whether they fail.
 
 The third step found the most. **A test that needed no edit is not thereby still a test.** An assertion that no abort happens cannot fail once its cause
 takes a checkpoint. A cut that left 3 of 5 holders a quorum now causes an abort first, so the intended fault never occurs.
+The other verdicts rest on reading alone. The keyboard's rewritten tests of held-out text inject no faults, and were not reviewed.
+
+## Rejected
+
+| test | what the port did | now |
+| --- | --- | --- |
+| `test_crash_loops::test_round_outlasts_a_long_carry_over` | Seven servers for five, and 150 s for the catch-up instead of 90 s | Both restored. Two cases are expected to fail: [hang-222](../bugs/hang-222-fold-delays-the-catch-up.md). |
+| `test_released_votes::test_second_vector_does_not_block…` | Kept five servers, so an abort preceded its fault | Seven servers, and both orders of the vote ids. It fails without the fix of [vote-280](../bugs/vote-280-refused-vector-is-recovered.md), which it had hidden. |
+| The simulator's `refusal` check | Exempted every recovered vector, and every refusal of an earlier attempt | Narrowed by that fix. One exemption remains; see below. |
+| The simulator's `carry_over` check | Deleted, although its promise remains | Only the offline phase and the churn seeds check it. |
+
+## Tightened
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| Tests that allow no abort, or few, in 13 files | Joins, removals, wipes and returns take checkpoints, which they did not count. The two tests of a removal's delay in `test_membership` could not fail. | They use `count_interruptions`. |
+| `test_released_votes::test_logged_vector_is_recovered…` | Its 3 of 8 holders were fewer than the 4 slices of a vote. | 2 of 7, with 2 slices |
+| `test_repeated_aborts` | Its set of old heights was empty. | All earlier heights, with and without aborts |
+| `test_aborts::test_vote_counts_if_its_wiped_voter…`, `test_outages::test_removed_holders…`, `test_repeated_votes::…after_a_lost_disk` | Their abort had become a checkpoint. | They have both. |
+| `test_unstored_votes::check_round_stays_missing`, which three files use | Any recorded sum satisfied it. | Only one test accepts a sum, and only with its voter in it. |
+| `test_retention::test_status_names_the_first_round…` | It read the status at another time. | The released form, which passes |
+| `test_incarnations::test_two_peers_are_rolled_back…` | Two detected restores among five were dropped. | Restored |
+| `test_authorization::test_server_gets_no_part_of_a_tally…` | It no longer asked for a cell's count, which a fold needs. | A second test asks once the sum is recorded. |
+
+`test_outages::test_servers_that_a_leader_misses…` keeps its limit of two aborts, and now has one of three for aborts and checkpoints together. Over 18 rounds
+`c73fe01` had 4 aborts, and the ledger has 5 checkpoints for returned servers; both then stop.
+
+## Accepted, with a weaker promise that the manual states
+
+| tests | the promise now |
+| --- | --- |
+| `test_split_servers` (was `test_tunnels`), `test_outages::test_server_that_reaches_only_phones…`, `test_split_cells::test_vote_is_recovered…` | A holder that only phones reach counts as down. Its offline votes count only after a heal. One of three servers can end a round without the votes that the other two hold, with a recorded abort. |
+| Three tests that call `remove_lost_servers` | With at most half of the servers left, recovered votes wait for the operator. |
+| `test_released_votes::test_logged_vector_is_recovered…`, `test_own_vote`, the `refusal` check | A vector that got 202, and later 409, can be recovered if no reachable holder has logged the admitted one. `c73fe01` answered `vote_unknown` there. |
+| Two failures among five, in `test_confirmations`, `test_connected_quorum`, `test_incarnations`, `test_membership`, `test_moves`, `test_quorum_time`, `test_quorums`, `test_removals`, `test_status`, `test_surviving_server`, `test_restores`, `test_stall_causes` | Five acceptors need four. The faults moved to six or more servers. |
+| `test_moves`, `test_restores::test_exported_network…`, the stored networks of `tests/formats` | A copy counts as a lost disk. |
+| `test_divergence`, `test_resumption`, `test_surviving_server`, `test_lost_servers` | A server takes a phone's decisions only in a recovery. |
+| Three tests of `test_membership`, and the simulated operator | A refused batch is not repeated. |
+| The expected failures for disk-9, ret-34, and disk-5 with three peers, deleted | They are limits. |
+
+## Accepted, with the same fault and promise
+
+| tests | why they changed |
+| --- | --- |
+| `test_tunnel_security`, seven tests of `test_tunnels`, one of `test_authorization`, two of `test_aborts`, `test_copies`, Spin's `COPY_PEERS` | Deleted with tunnels, carried votes and the `copied` status |
+| `test_aborts`, `test_outages`, `test_repeated_votes`, `test_authorization` | A false loss report forces the abort that a removal once did. |
+| `test_freshness`, `test_intermittent`, `test_moves`, `test_participation_target`, `test_votes_from_voters`, `test_slow_recovery`; the budgets; the offline phase; the harness's membership check and `join_in_round` | They expect a checkpoint for an abort. |
+| `test_confirmations`, `test_intermittent`, `test_removals`, `test_split_cells`, `test_maintenance`, `test_leader`, `test_quorum`; the simulator's bounds; Spin's sizes | The new sizes of quorums and confirming majorities |
+| `test_lost_labels`, `test_unconfirmed_rounds`, `test_interrupted_catch_up`, `test_damage` | Stricter: no final round is discarded. |
+| `test_witness`, `test_restores`, `test_incarnations` | Stricter: every host record is deleted, and expected failures pass. |
+| Those marked `unrecorded_sums`, and `test_corruption` | They test rounds whose votes are not summed yet. `test_sum_retention` has the faults for stored sums. |
+| `test_large_messages`, `test_many_aborts`, `test_failover`, `test_acceptor`, `test_placement`, six seeded bugs | They follow renamed code. |
+| `test_bare_quorum` | It skips phases that it never reached as an expected failure. |
+| The check that a fault-free seed refuses no message | A tally message from a peer at a lower height is still dropped, but no longer counted. |

@@ -224,6 +224,23 @@ def test_server_gets_no_part_of_a_tally_without_the_permission():
     assert not list_replies(simulation, senders["other_holder"], receiver, request, TaskResult)
 
 
+def test_server_gets_no_count_of_a_cell_without_the_permission_once_the_tally_is_stored():
+    simulation = start_two_cells(minimum_label_votes=3)
+    epoch, (receiver, senders) = simulation.chain.epoch, find_roles(simulation)
+    run_round(simulation, range(PEER_COUNT))
+
+    def is_served():
+        height, edge = simulation.chain.epoch.height, build_edge(epoch, 0)
+        request = TaskRequest(height, epoch.height, edge, NO_PEERS, 1, True)
+        return list_replies(simulation, senders["other_holder"], receiver, request, TaskResult)
+
+    assert is_served()  # for its fold
+    simulation.wait_until(lambda: simulation.chain.decisions[-1].stored, 90, "the stored sum")
+    simulation.wait_for_catch_up(range(PEER_COUNT), 90)
+
+    assert not is_served()
+
+
 @pytest.mark.usefixtures("unrecorded_sums")
 def test_reader_of_a_tally_counts_no_vote_after_the_holders_are_replaced():
     members = [build_member(index, accepts_inbound=index < 3) for index in range(8)]

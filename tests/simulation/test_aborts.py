@@ -234,9 +234,9 @@ def test_vote_counts_if_its_wiped_voter_is_its_first_holder(is_aborted):
     admit_votes(simulation, [voter])
     simulation.wipe_peer(voter)
     simulation.network.lost_types.add(StoreFragments)  # so the leader must ask for them again
-    start_peers(simulation, [voter])
     if is_aborted:
-        abort_attempt(simulation)
+        abort_attempt(simulation, operator=(voter + 1) % 4)
+    start_peers(simulation, [voter])
     simulation.scheduler.advance_time(15)
     simulation.network.lost_types.clear()
 

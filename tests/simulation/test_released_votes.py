@@ -121,9 +121,10 @@ def test_refused_vector_is_not_carried_over_by_its_only_holder():
 
 
 def test_logged_vector_is_recovered_although_a_cut_off_minority_has_another():
-    simulation, servers, (voter,) = start_fleet(8, 1, outbound_only_count=4)
+    simulation, servers, (voter,) = start_fleet(7, 1, outbound_only_count=10)
     status = get_status(simulation, 0)
-    minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:3]
+    minority = [peer for peer in servers if peer not in (status.cell_leader, status.proposer)][:2]
+    assert len(minority) >= simulation.chain.epoch.layout.slice_count
     cut = leave_unadmitted_vector(simulation, voter, minority)
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
     simulation.stop_peers([voter])
@@ -133,22 +134,25 @@ def test_logged_vector_is_recovered_although_a_cut_off_minority_has_another():
     assert run_round(simulation, range(voter)).counted[voter] == get_id(FIRST)
 
 
-def test_second_vector_does_not_block_the_carry_over_by_holders_without_the_log():
-    simulation, servers, (voter,) = start_fleet(5, 1, outbound_only_count=4)
+@pytest.mark.parametrize(("first", "second"), [(FIRST, SECOND), (SECOND, FIRST)])
+def test_second_vector_does_not_block_the_recovery_by_holders_without_the_log(first, second):
+    """vote-3. Two of the holders can rebuild a vote, and the other five can commit it."""
+    simulation, servers, (voter,) = start_fleet(7, 1, outbound_only_count=10)
     leader = get_status(simulation, 0).cell_leader
     survivors = [peer for peer in servers if peer != leader][:2]
     cut = cut_links(simulation, [leader], survivors)
-    assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
+    assert wait_for_answer(simulation, voter, first) is VoteState.ACKNOWLEDGED
+    assert not list_abort_reasons(simulation)
     simulation.wipe_peer(voter)
     start_peers(simulation, [voter])
-    poll_vote(simulation, voter, SECOND)
+    poll_vote(simulation, voter, second)
     simulation.scheduler.advance_time(3)
     simulation.stop_peers([voter, *(set(servers) - set(survivors))])
     simulation.network.remove_cut(cut)
-    submit_votes(simulation, [*survivors, *range(5, 9)])
+    submit_votes(simulation, [*survivors, *range(len(servers), voter)])
     remove_lost_servers(simulation, survivors[0], set(servers) - set(survivors))
 
-    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(FIRST)
+    assert simulation.wait_for_round(1, TIMEOUT_SECONDS).counted.get(voter) == get_id(first)
 
 
 def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
