@@ -1,26 +1,34 @@
 # hang-400: with partial links, the fold of a recovered batch never ends
 
-Open.
+The main cause is fixed; the last section is open.
 
 ## Found
 
 Seeds 2400269 and 2400310 on `c9f9c89`, and 2500076 on `cd69f93`: 3 of about 900 new seeds with up to 12 peers. A fully connected quorum runs, an abort has released
 a cell, and a checkpoint has recovered votes. The `Final` waits for their sum, and is missing after 600 s. The status blames unreachable servers.
 
-## Cause
+## First trace
 
 Only 2400269 was traced, and only this far. Peer 5 has no link to peers 0 and 1. It is asked for the part (stage 8, part 9) of the fold of height 11, and sends neither a result, a
 refusal nor a request for that part's input. It answers pings, so its requesters never turn to a substitute. No blob is written in the 40 s that were examined.
 
 The round's own tally is complete, so no tally timeout ends the wait. The fold's requests carry an empty `unreachable`, unlike those of a tally.
 
-## Possible fixes
+## Cause
 
-Find out why that task does not refuse. Independently, an open round's fold needs a timeout after which another executor takes over, as `FoldDriver` has for final rounds.
+The task was not stuck: it was writing its blob. A dump of every unfinished job and write at the stall showed the same state in the failing seeds. In 2400269, a writer had receipts from 4 of 8
+servers, suspected 2, and had never asked the other 2. A sum needs a majority of all servers, but the writer asked only keepers, which are the servers that the chain lists as recently
+reachable. The others had returned, and no decision would list them before the `Final` that was waiting for this sum. The guess that a task failed to refuse was wrong.
+
+## Fix
+
+While the ledger has a recovered batch, every remaining server is a keeper. Letting only the writer use other servers as substitutes was rejected: the check of restarted keepers,
+which guards the recording of a sum, would not have covered them. While a server is leaving, the keepers stay the reachable ones, since the handover counts on them; the stall can still occur then.
 
 ## Test
 
-None yet, since any change of the protocol changes what the seeds run.
+Seed 78 of `test_seed_meets_the_round_timeouts_if_no_peer_sleeps` fails without the fix. No directed test exists. Seeds 2400269 and 2400310 pass with it.
+In 2400310, the stalled writer was a proposer with partial links; one that itself reaches no majority of the servers is still not replaced.
 
 ## A related stall that is by design
 

@@ -15,9 +15,14 @@ def get_remaining_servers(history: History) -> PeerSet:
 
 
 def get_current_keepers(history: History) -> Keepers:
-    """A short absence moves no fragment, unless a leaving server waits for its successors."""
+    """A short absence moves no fragment, unless a leaving server waits for its successors.
+
+    The sum of a recovered batch needs a majority of all servers, and the round waits for it. So
+    those that the chain lists as absent are keepers then, since they may have returned.
+    """
     epoch, servers = history.epoch, get_remaining_servers(history)
-    if len(servers) > MAX_WHOLE_COPY_COUNT:
+    needs_all = epoch.ledger.has_recovered_batch and not epoch.layout.leaving
+    if len(servers) > MAX_WHOLE_COPY_COUNT and not needs_all:
         present = epoch.layout.reachable if epoch.layout.leaving else history.recently_reachable
         servers = (servers & present) or servers
     return build_keepers(servers, compute_tolerated_loss(epoch.registry))
