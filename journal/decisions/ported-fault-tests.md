@@ -21,7 +21,7 @@ The other verdicts rest on reading alone. The keyboard's rewritten tests of held
 | `test_crash_loops::test_round_outlasts_a_long_carry_over` | Seven servers for five, and 150 s for the catch-up instead of 90 s | Both restored. Two cases are expected to fail: [hang-222](../bugs/hang-222-fold-delays-the-catch-up.md). |
 | `test_released_votes::test_second_vector_does_not_block…` | Kept five servers, so an abort preceded its fault | Seven servers, and both orders of the vote ids. It fails without the fix of [vote-280](../bugs/vote-280-refused-vector-is-recovered.md), which it had hidden. |
 | The simulator's `refusal` check | Exempted every recovered vector, and every refusal of an earlier attempt | Narrowed by that fix. One exemption remains; see below. |
-| The simulator's `carry_over` check | Deleted, although its promise remains | Only the offline phase and the churn seeds check it. |
+| The simulator's `carry_over` check | Deleted, although its promise remains | `recovery_checker.py`, with a seeded bug |
 
 ## Tightened
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from tallynet.consensus.acceptor import apply_request
 from tallynet.consensus.leader import Leader
 from tallynet.consensus.quorum import QuorumRule, count_required_members
+from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.retries import Retries
@@ -296,6 +297,10 @@ SEEDED_BUGS = {
             )
         ],
         lambda scenario: scenario.genesis.settings.probe_count > 100,
+    ),
+    "released_votes_are_not_recovered": SeededBug(
+        {"recovery"},
+        [Patch(ReleasedVotes._is_complete, ">= layout.slice_count", "< 0")],
     ),
     "each_ping_is_returned": SeededBug(
         {"budget"},

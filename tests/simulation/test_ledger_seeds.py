@@ -35,7 +35,7 @@ MISTAKES = {
         ],
     ),
     "inventory_of_an_earlier_height_is_reused": (
-        "lacks the recoverable votes",
+        "omits the vote",
         [
             Patch(
                 InventoryReporter.get_inventory, "[0] != epoch.height:", "[0] < epoch.round_height:"

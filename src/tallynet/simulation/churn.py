@@ -182,5 +182,5 @@ class Churn:
             return
         counted = self._simulation.promises.rounds[self._round_number].counted
         if missing := acknowledged.intersection(self._simulation.registered) - counted.keys():
-            detail = f"round {self._round_number} lacks the recoverable votes of {sorted(missing)}"
+            detail = f"round {self._round_number} omits the votes of {sorted(missing)}"
             raise ViolationError("ledger_recovery", detail)

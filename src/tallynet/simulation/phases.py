@@ -16,6 +16,7 @@ from tallynet.simulation.maintenance import Maintenance
 from tallynet.simulation.margins import check_round_margin, wait_for_shares
 from tallynet.simulation.offline_voters import OfflineVoters
 from tallynet.simulation.partial_links import PartialLinks
+from tallynet.simulation.recovery_checker import RecoveryChecker
 from tallynet.simulation.retention import RetentionChecker
 from tallynet.simulation.scenario import DiskModel, Workload
 from tallynet.simulation.simulation import Simulation
@@ -47,6 +48,7 @@ class Phases:
         # asleep, and the round may wait for its participation target.
         self._sleep_seconds = 4 * self._scenario.sleep.day_seconds
         self._core = NO_PEERS
+        RecoveryChecker(simulation)
 
     def run_scenario(self) -> None:
         simulation = self._simulation
