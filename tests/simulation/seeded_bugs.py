@@ -59,6 +59,12 @@ def has_late_votes(scenario: Scenario) -> bool:
     return is_timeout_short and scenario.workload.max_vote_delay_seconds > 5
 
 
+def has_wiped_phones(scenario: Scenario) -> bool:
+    """A wiped server causes a checkpoint, after which its first vector is listed."""
+    is_frequent = Fault.WIPE in scenario.fault_weights and len(scenario.fault_weights) <= 4
+    return is_frequent and not all(member.is_dialable for member in scenario.genesis.members)
+
+
 def has_duels(scenario: Scenario) -> bool:
     return Fault.DUEL in scenario.fault_weights and len(scenario.fault_weights) <= 4
 
@@ -147,6 +153,7 @@ SEEDED_BUGS = {
                 "if self.admitted_id and is_synced:",
             )
         ],
+        has_wiped_phones,
     ),
     "partial_tally_is_added_twice": SeededBug(
         {"exact_tally"},
