@@ -39,6 +39,7 @@ An entry describes the code of its time. If a later one replaces it, it has a li
 - [Who is at the other end](decisions/identity.md)
 - [Counting in bounded steps, as the votes arrive](decisions/incremental-counting.md)
 - [An independent check of the gateways](decisions/independent-check-of-the-gateway.md)
+- [The independent check of the ledger](decisions/independent-check-of-the-ledger.md)
 - [The independent check](decisions/independent-check.md)
 - [Peers that are usually off](decisions/intermittent-peers.md)
 - [Sending the labels down the tree](decisions/label-delivery.md)
