@@ -90,6 +90,9 @@ In sum: 291,323 requests, 1,219 final rounds whose tallies were all recomputed, 
 | Every server is backed up while rounds run, restored and recovered (72043) | 26 of 26 records and tallies |
 | The two wrong answers below (72041, 72042) | Neither recurs. |
 
+After `6189b70`, which changes the keepers of recovered votes, nine runs with over 7 servers and 110 s of faults followed (seeds 73001 to 73009).
+In 6 of them, with 106 rounds and 22 aborts, no rule fired. The other 3 had not ended when this was written. Both directed orders passed again.
+
 ### What fired, and why
 
 - The run on thin links failed the rules for erasure and for reads after losses; see below.
