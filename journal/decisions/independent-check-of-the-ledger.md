@@ -91,7 +91,7 @@ In sum: 291,323 requests, 1,219 final rounds whose tallies were all recomputed, 
 | The two wrong answers below (72041, 72042) | Neither recurs. |
 
 After `6189b70`, which changes the keepers of recovered votes, nine runs with over 7 servers and 110 s of faults followed (seeds 73001 to 73009).
-In 6 of them, with 106 rounds and 22 aborts, no rule fired. The other 3 had not ended when this was written. Both directed orders passed again.
+They had 859 rounds and 27 aborts, and no violation. Two votes of an aborted attempt were not recovered, during a cut (73007). Both directed orders passed again.
 
 ### What fired, and why
 
