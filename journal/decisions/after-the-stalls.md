@@ -18,6 +18,19 @@ With [leases](voter-leases.md), `live_fleet` takes about 3 s at 1,000 peers, and
 The latency is the same within the spread. The peak in round 4, with up to 16 s of CPU time on one peer, was not traced in these runs. It fits a bug that the simulator showed
 meanwhile, and that is fixed: a fold rebuilt every vote when one of its executors dropped out. No run had a violation or an abort.
 
+## Against the release
+
+The same workload on new seeds. The host had other load, and the link emulator was overloaded in every run but the one marked \*. No run had a violation or an abort.
+
+| seed | c73fe01: p99 of rounds 1 to 4, s | 67975d8: rounds 1 to 6 | its mean upload in rounds 3 to 6, KB |
+| --- | --- | --- | --- |
+| 9301 | 18.5, 14.5, 15.0, 15.5 | 6.6, 10.4, 5.1, 2.6, 3.0, 3.3 | 198, 221, 215, 188 |
+| 9302 | 13.7, 13.3, 10.4, 16.2 | 9.0, 5.4, 9.7, 7.0, 9.5, 5.4 | 372, 253, 221, 231 |
+| 9303 | 19.8, 16.3, 12.7, 13.5 | 4.6, 3.7, 3.4, 3.1, 3.0, 2.7 \* | 217, 199, 225, 216 |
+
+In rounds 3 and 4 of seed 9302, one peer still downloaded 11.8 and 10.5 MB, against about 2 MB elsewhere. That run was the candidate's most disturbed one, and was not traced.
+Nor was the round of 10.4 s on seed 9301.
+
 ## Small changes
 
 Simulated: `live_fleet_control` with 200 peers, no packet loss and no CPU time, rounds 3 to 8 of one run each.
