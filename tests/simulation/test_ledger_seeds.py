@@ -2,9 +2,9 @@
 
 import pytest
 
+from tallynet.protocol.attempt_sequence import AttemptSequence
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.messages.blobs import StoreBlob
-from tallynet.protocol.peer import Peer
 from tallynet.protocol.replication import ledger_checks
 from tallynet.protocol.roles.holder.inventory_reporter import InventoryReporter
 from tallynet.protocol.roles.proposer.proposer import Proposer
@@ -53,7 +53,7 @@ MISTAKES = {
         "ledger_deletion",
         [
             Patch(
-                Peer._apply_decisions,
+                AttemptSequence.apply_decisions,
                 "self._freshness.handle_decisions(decisions)",
                 "self._freshness.handle_decisions(decisions); decisions[-1].stored or"
                 " self._blobs.store.delete_other_blobs(history.epoch.round_number, ())",

@@ -321,7 +321,7 @@ def test_decision_has_effects_although_it_does_not_change_the_deadline():
     process = next(p for p in simulation.list_processes() if not p.peer.last_final_round)
     peer, decision = process.peer, simulation.chain.decisions[-1]
     deadline = peer.collect_effects().deadline
-    peer._handle_decided(0, Decided(3, decision.compute_hash()))
+    peer._sequence.handle_decided(0, Decided(3, decision.compute_hash()))
 
     assert peer.has_effects(deadline)
 

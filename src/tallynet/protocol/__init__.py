@@ -4,9 +4,11 @@ CI enforces that imports point down this list. No role imports another role, and
 service; they meet through messages, which dispatcher.py passes to their handlers.
 
 - driver: the loop over effects and timers, which the runtime and the simulator share.
-- peer, client_requests, labelless_attempt, diagnosis, dispatcher, attempt, authorization:
-  construction, the client's requests, dispatch, and who may send each message. Only the first two
-  advance the clock.
+- peer, client_requests: the events and the client's requests. Only these advance the clock.
+- attempt_sequence: the step from one height to the next.
+- labelless_attempt, diagnosis, dispatcher, attempt, authorization: the construction of the roles,
+  dispatch, and who may send each message.
+- coordination/: the logic of an attempt that involves several roles.
 - phone_authorization: the messages and fields that an intermittent peer may use.
 - roles/: voter, holder, cell leader, proposer, and background maintenance.
 - services/: dispersal, tallying, routing and membership, which several roles use.

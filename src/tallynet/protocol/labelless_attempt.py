@@ -38,13 +38,13 @@ class LabellessAttempt(Attempt):
         successor.proposer_ballots.continue_after(self.proposer_ballots)
 
     def check_timeouts(self) -> None:
-        self._send_freshness_request()
-        self._forwarder.check_timeouts(self._router, self.cell.index)
+        self._requester.send_request()
+        self._services.forwarder.check_timeouts(self._router, self.cell.index)
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
         if self._needs_confirmations:
             self._confirmations.check_timeouts(True)
 
     def _build_evidence(self) -> HandoverEvidence:
-        own = PeerSet.from_indices([self._index])
+        own = PeerSet.from_indices([self._services.environment.identity.index])
         return super()._build_evidence() | HandoverEvidence(lacking_reference=own)

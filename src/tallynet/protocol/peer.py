@@ -7,23 +7,22 @@ The driver reports events through the `handle_` methods, then calls `collect_eff
 import math
 from collections.abc import Callable, Sequence
 from random import Random
-from typing import TypeVar
 
 from msgspec.structs import replace
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.formatting import format_peers
 from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.attempt_sequence import AttemptSequence
 from tallynet.protocol.authorization import Authorizer
-from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows, discard_mixed_rows
+from tallynet.protocol.chain.abandoned_rows import discard_mixed_rows
 from tallynet.protocol.chain.conflicts import ChainConflicts
 from tallynet.protocol.chain.duplicate_indices import record_duplicate_index
 from tallynet.protocol.chain.history import History, compute_chain_tag
 from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.trust import Trust
-from tallynet.protocol.chain.vote_erasure import erase_removed_voters, erase_unneeded_votes
-from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.client_requests import ClientRequests
+from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import Dispatcher, Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
@@ -37,16 +36,12 @@ from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.interface import (
     Effects,
-    Key,
     StorageReader,
-    Table,
 )
-from tallynet.protocol.labelless_attempt import LabellessAttempt
 from tallynet.protocol.messages.base import Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
     Decided,
-    EncodedLabels,
     FreshnessReply,
     FreshnessRequest,
     HistoryPage,
@@ -64,10 +59,7 @@ from tallynet.protocol.messages.monitoring import (
     ShareRequest,
 )
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
-from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.decision import Decision, Final, Proposal
 from tallynet.protocol.records.keyring import Keyring
-from tallynet.protocol.records.ledger import build_own_batch
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
 from tallynet.protocol.replication.freshness import Freshness
@@ -91,11 +83,9 @@ from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForw
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.voter_leases import VoterLeases
-from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import SigningKey
 
 DEFAULT_TIMING = Timing()
-_Attempt = TypeVar("_Attempt", bound=Attempt)
 _CATCH_UP_TYPES = (Ping, Heartbeat, FreshnessRequest, JoinRequest, HistoryRequest, LabelsRequest)
 
 
@@ -128,7 +118,6 @@ class Peer:
         self._outbox = PeerOutbox(member.index)
         self._environment = environment = Environment(identity, self._clock, self._outbox)
         self.marks = self._outbox.marks
-        self._retained_label_count = retained_label_count  # None: all rounds
         self._disk = disk = Disk(reader)
         self._write_time = math.inf  # when the outstanding write began
         self._history = history = History(genesis, disk, timing.repair_delay_seconds)
@@ -181,10 +170,16 @@ class Peer:
         self._authorizer = Authorizer(
             genesis, member.index, history, trust, lambda h: self._height_states.get_store(h).epoch
         )
-        self._leases = VoterLeases(environment, detector, history)
         self._bases = UploadBases(environment, history)
         self._catch_up = CatchUp(
-            environment, detector, disk, random, history, trust, self._labels, self._apply_decisions
+            environment,
+            detector,
+            disk,
+            random,
+            history,
+            trust,
+            self._labels,
+            lambda decisions: self._sequence.apply_decisions(decisions),
         )
         self._sources = SourcePriority(
             environment,
@@ -210,8 +205,6 @@ class Peer:
             self._heartbeats.find_unreachable_peers,
         )
         self._forwarder = FreshnessForwarder(environment, detector, random, history)
-        # Of this height, while the proposal is missing.
-        self._chosen_hash = disk.read_row(Key(Table.CHOSEN, history.height))
         self._contacts = ContactSearch(environment, detector, history, contacts)
         self.gateway = (
             None
@@ -233,13 +226,44 @@ class Peer:
                 lambda: self.requests.list_lost_rounds()[0],
             )
         )
+        listed_vote = ListedVote(environment, disk, history, self._height_states, self._freshness)
+        services = PeerServices(
+            environment,
+            detector,
+            disk,
+            random,
+            verifier,
+            history,
+            self._freshness,
+            self._finality,
+            self._labels,
+            self._folds,
+            self._bases,
+            VoterLeases(environment, detector, history),
+            self._heartbeats,
+            self._repair,
+            self._forwarder,
+            listed_vote,
+            InventoryReporter(disk, random, history),
+            self._meter.get_measured_uplink,
+            self._get_history_source,
+        )
+        self._sequence: AttemptSequence = AttemptSequence(
+            services,
+            self._height_states,
+            self._blobs,
+            self._meter,
+            self._catch_up,
+            lambda: self._dispatcher.dispatch_early_messages(),
+            retained_label_count,
+        )
         handlers: Handlers = {
             **(self.gateway.handlers if self.gateway else IGNORING_HANDLERS),
             Ping: self._detector.handle_ping,
             Pong: self._handle_pong,
             Heartbeat: self._handle_heartbeat,
             HeartbeatReply: self._handle_heartbeat_reply,
-            Decided: self._handle_decided,
+            Decided: self._sequence.handle_decided,
             HistoryRequest: self._handle_history_request,
             HistoryPage: self._verifier.guard_handler(
                 self._catch_up.handle_page, self._catch_up.list_claims
@@ -263,11 +287,7 @@ class Peer:
             self._conflicts,
             handlers,
             self._height_states.handle_message,
-            self._get_attempt_handlers,
-        )
-        self._inventory = InventoryReporter(disk, random, history)
-        self._listed_vote = ListedVote(
-            environment, disk, history, self._height_states, self._freshness
+            self._sequence.get_attempt_handlers,
         )
         self.requests = ClientRequests(
             self._identity,
@@ -284,14 +304,13 @@ class Peer:
             self._repair,
             self._heartbeats,
             self._finality,
-            self._listed_vote,
+            listed_vote,
             lambda: self._attempt,
             lambda: self.is_ready,
             lambda: self._is_write_stalled,
             self._sources.find_later_phone,
         )
-        self._labelless: LabellessAttempt | None = None  # only while `_attempt` is None
-        self._attempt = self._start_attempt()
+        self._sequence.ensure_attempt()
 
     # Events
 
@@ -348,7 +367,7 @@ class Peer:
             self._outbox.count_mark(Mark.WRITE_STALLED)
             self._clock.schedule_tick()
             return
-        self._apply_chosen_proposal()
+        self._sequence.apply_chosen_proposal()
         self._detector.check_timeouts()
         self._conflicts.check_timeouts()
         self._verifier.check_timeouts()
@@ -358,7 +377,7 @@ class Peer:
         if self._attempt is not None:
             self._catch_up.postpone_request(self._attempt.relay.get_transfer_deadline())
         self._sources.check_timeouts(is_fetching=self._catch_up.source is not None)
-        self._catch_up.check_timeouts(is_waiting, self._get_proposal_hash)
+        self._catch_up.check_timeouts(is_waiting, self._sequence.get_proposal_hash)
         self._contacts.check_timeouts(self.is_ready)
         self._labels.check_timeouts()
         self._bases.check_timeouts()
@@ -368,9 +387,9 @@ class Peer:
         self._membership.check_timeouts()
         if self.gateway is not None:
             self.gateway.check_timeouts()
-        self._attempt = self._attempt or self._start_attempt()
-        if self._deciding_attempt is not None:
-            self._deciding_attempt.check_timeouts()
+        self._sequence.ensure_attempt()
+        if self._sequence.deciding_attempt is not None:
+            self._sequence.deciding_attempt.check_timeouts()
         if self._attempt is not None and self._freshness.has_newest_decision:
             self._repair.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
@@ -380,7 +399,7 @@ class Peer:
         """Return what keeps the verified order from taking effect at this height, if anything."""
         self._clock.advance_time(now)
         self._trust.announce_recovery(plan.lost_peers)
-        if (attempt := self._deciding_attempt) is None:
+        if (attempt := self._sequence.deciding_attempt) is None:
             return self.requests.get_status().progress.reason
         if servers := self._conflicts.unregistered_servers:  # no poll reaches them
             return (
@@ -393,15 +412,15 @@ class Peer:
 
     def has_effects(self, deadline: float) -> bool:
         """Return whether `collect_effects` has more to report than the known `deadline`."""
-        has_work = self._outbox.has_effects or self._disk.has_batch or bool(self._chosen_hash)
+        has_work = (
+            self._outbox.has_effects or self._disk.has_batch or self._sequence.has_chosen_hash
+        )
         return has_work or self._clock.deadline != deadline
 
     def collect_effects(self) -> Effects:
         while (message := self._outbox.take_local_message()) is not None:
             self._dispatcher.dispatch_stored_message(self._identity.index, message)
-        if self._attempt and self._chosen_hash and self._find_chosen_proposal():
-            # The next check applies it. That takes milliseconds, which would add up along the tree.
-            self._attempt.announce_decision(self._chosen_hash)
+        self._sequence.announce_chosen_proposal()
         if (batch := self._disk.take_batch()) is not None:
             self._write_time = self._clock.now
         effects = self._outbox.take_effects(batch, self._clock.deadline)
@@ -475,20 +494,14 @@ class Peer:
         return self._history.read_removal(peer)
 
     @property
-    def _deciding_attempt(self) -> Attempt | None:
-        """The attempt that has this peer's part in the fleet's ballots."""
-        return self._attempt or self._labelless
+    def _attempt(self) -> Attempt | None:
+        return self._sequence.attempt
 
     @property
     def _is_write_stalled(self) -> bool:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
     # Messages
-
-    def _get_attempt_handlers(self) -> Handlers | None:
-        if self._labelless is not None:
-            return self._labelless.select_handlers()
-        return None if self._attempt is None else self._attempt.handlers
 
     def _handle_pong(self, sender: int, pong: Pong) -> None:
         if pong.request_id is None:
@@ -527,11 +540,6 @@ class Peer:
         elif self._attempt is not None:
             self._attempt.change_forwarder.handle_reply(reply)
 
-    def _handle_decided(self, sender: int, message: Decided) -> None:
-        if self._deciding_attempt is None or message.height != self._history.height + 1:
-            return
-        self._chosen_hash = message.decision_hash
-
     def _get_fetch_delay(self, message: Message) -> float:
         """Return how long to wait for the relay tree, which normally brings the next decision."""
         if not self.is_ready or message.height > self._history.height + 1:
@@ -544,126 +552,3 @@ class Peer:
         """Return the peer whose later decisions this one is fetching, or has yet to fetch."""
         source = self._catch_up.source
         return self._sources.deferred_source if source is None else source
-
-    def _get_proposal_hash(self) -> bytes:
-        return b"" if self._attempt is None else self._attempt.fleet_acceptor.get_proposal_hash()
-
-    def _find_chosen_proposal(self) -> tuple[Proposal, Labels | None] | None:
-        """A `Decided` from the standby parent can overtake the proposal."""
-        if self._deciding_attempt is None or self._chosen_hash is None:
-            return None
-        return self._deciding_attempt.fleet_acceptor.find_proposal(self._chosen_hash)
-
-    def _apply_chosen_proposal(self) -> None:
-        if (found := self._find_chosen_proposal()) is not None:
-            self._apply_decisions([found[0].decision])
-
-    def _store_proposed_labels(self, decision: Decision) -> None:
-        """This peer's acceptor row may have the last copy, and the decision deletes that row."""
-        attempt, number = self._deciding_attempt, decision.round_number
-        if attempt is None or not isinstance(decision.outcome, Final):
-            return
-        if (found := attempt.fleet_acceptor.find_proposal(decision.compute_hash())) is not None:
-            proposal, labels = found
-            if labels is not None or not self._labels.has_labels(number):
-                encoded = EncodedLabels(not attempt.epoch.reset_height, proposal.labels)
-                self._labels.store_labels(number, encoded, labels)
-
-    # Heights
-
-    def _apply_decisions(self, decisions: list[Decision]) -> None:
-        history, ended, self._chosen_hash = self._history, self._attempt, None
-        was_ready = ended is not None and ended.is_ready
-        if self._deciding_attempt is not None:
-            self._deciding_attempt.announce_decision(decisions[0].compute_hash())
-        self._store_proposed_labels(decisions[0])
-        self._labelless = None
-        self._height_states.end_height(decisions[0])
-        first_retained_round = history.first_retained_round
-        history.append_decisions(decisions)
-        discard_abandoned_rows(self._disk, history, decisions, self._identity)
-        for round_number in range(first_retained_round, history.first_retained_round):
-            for height in history.list_batch_heights(round_number) + history.list_summed_heights(
-                round_number
-            ):
-                archive_closed_sets(self._disk, height)
-        erase_removed_voters(self._disk, history)
-        stored_rounds = {stored.round_number for item in decisions for stored in item.stored}
-        rounds = stored_rounds.union(item.round_number for item in decisions)
-        erase_unneeded_votes(self._disk, history, sorted(rounds))
-        if ended is not None:
-            self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
-        self._freshness.handle_decisions(decisions)
-        self._finality.handle_new_height(was_ready)
-        if self._retained_label_count is not None:
-            self._labels.truncate_labels(self._retained_label_count)
-        history.truncate_tables()
-        # Other decisions can be learned again, so their fsync can wait for the warm-up.
-        if any(item.joins or item.removals or item.accepted_removals for item in decisions):
-            self._disk.request_sync()
-        self._detector.clear_suspicions(history.epoch.layout.reachable)
-        self._detector.handle_new_height()
-        self._blobs.gate.handle_decision()
-        self._folds.handle_new_height()
-        self._heartbeats.handle_new_height()
-        self._leases.handle_new_height()
-        self._repair.handle_decisions(None if ended is None else ended.store)
-        self._attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
-        batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
-        if ended is not None and batch is not None and ended.holder.lacks_closed_set:
-            ended.holder.recover_closed_set(batch, self._height_states.get_store(batch.height))
-        self._catch_up.reset_progress()
-        self._outbox.notify_progress()
-        self._clock.schedule_check(self._clock.now)
-        self._dispatcher.dispatch_early_messages()
-
-    def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
-        """Return None for a peer that is not registered, or whose disk has lost the last labels."""
-        epoch = self._history.epoch
-        has_labels = self._labels.fetch_codec(epoch) is not None
-        self._detector.set_label_state(has_labels)
-        cell = epoch.layout.get_cell(self._identity.index)
-        if not has_labels:
-            self._clock.schedule_tick()
-            has_failed = self._labels.get_silent_sources(epoch.reference_round) is not None
-            if has_failed and cell is not None and self._labelless is None:
-                states = self._height_states.create_empty_states()
-                self._labelless = self._build_attempt(LabellessAttempt, cell, states, 0)
-            return None
-        if cell is None:
-            self._disk.request_sync()
-            return None
-        self._meter.handle_new_height(delivery_seconds)
-        attempt = self._build_attempt(Attempt, cell, self._height_states, delivery_seconds)
-        if self._labelless is not None:
-            self._labelless.transfer_ballot_state(attempt)
-            self._labelless = None
-        return attempt
-
-    def _build_attempt(
-        self, kind: type[_Attempt], cell: Cell, states: HeightStates, delivery_seconds: float
-    ) -> _Attempt:
-        return kind(
-            self._environment,
-            self._detector,
-            self._disk,
-            self._random,
-            self._verifier,
-            self._history,
-            cell,
-            self._freshness,
-            self._finality,
-            self._labels,
-            states,
-            self._folds,
-            self._bases,
-            self._leases,
-            self._meter.get_measured_uplink,
-            self._get_history_source,
-            self._heartbeats,
-            self._repair,
-            self._forwarder,
-            self._listed_vote,
-            self._inventory,
-            delivery_seconds,
-        )

@@ -1,0 +1,185 @@
+"""Takes a peer from one height to the next: applies each decision, and replaces the attempt."""
+
+from collections.abc import Callable
+
+from tallynet.protocol.attempt import Attempt
+from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows
+from tallynet.protocol.chain.vote_erasure import erase_removed_voters, erase_unneeded_votes
+from tallynet.protocol.chain.vote_ids import archive_closed_sets
+from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.dispatcher import Handlers
+from tallynet.protocol.interface import (
+    Key,
+    Table,
+)
+from tallynet.protocol.labelless_attempt import LabellessAttempt
+from tallynet.protocol.messages.history import (
+    Decided,
+    EncodedLabels,
+)
+from tallynet.protocol.records.decision import Decision, Final, Proposal
+from tallynet.protocol.records.ledger import build_own_batch
+from tallynet.protocol.roles.maintenance.catch_up import CatchUp
+from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
+from tallynet.protocol.services.blobs.service import BlobService
+from tallynet.protocol.services.tallying.height_states import HeightStates
+from tallynet.tally.labels import Labels
+
+
+class AttemptSequence:
+    def __init__(
+        self,
+        services: PeerServices,
+        height_states: HeightStates,
+        blobs: BlobService,
+        meter: UplinkMeter,
+        catch_up: CatchUp,
+        dispatch_early_messages: Callable[[], None],
+        retained_label_count: int | None,
+    ) -> None:
+        """With a `retained_label_count` of None, the labels of all rounds are kept."""
+        self._services = services
+        self._identity = services.environment.identity
+        self._clock = services.environment.clock
+        self._outbox = services.environment.outbox
+        self._detector = services.detector
+        self._disk = services.disk
+        self._history = services.history
+        self._freshness = services.freshness
+        self._finality = services.finality
+        self._labels = services.labels
+        self._folds = services.folds
+        self._leases = services.leases
+        self._heartbeats = services.heartbeats
+        self._repair = services.repair
+        self._inventory = services.inventory
+        self._height_states = height_states
+        self._blobs = blobs
+        self._meter = meter
+        self._catch_up = catch_up
+        self._dispatch_early_messages = dispatch_early_messages
+        self._retained_label_count = retained_label_count
+        # Of this height, while the proposal is missing.
+        self._chosen_hash = self._disk.read_row(Key(Table.CHOSEN, self._history.height))
+        self._labelless: LabellessAttempt | None = None  # only while `attempt` is None
+        self.attempt: Attempt | None = None
+
+    @property
+    def has_chosen_hash(self) -> bool:
+        return bool(self._chosen_hash)
+
+    @property
+    def deciding_attempt(self) -> Attempt | None:
+        """The attempt that has this peer's part in the fleet's ballots."""
+        return self.attempt or self._labelless
+
+    def handle_decided(self, sender: int, message: Decided) -> None:
+        if self.deciding_attempt is None or message.height != self._history.height + 1:
+            return
+        self._chosen_hash = message.decision_hash
+
+    def get_proposal_hash(self) -> bytes:
+        return b"" if self.attempt is None else self.attempt.fleet_acceptor.get_proposal_hash()
+
+    def announce_chosen_proposal(self) -> None:
+        """The next check applies it. That takes milliseconds, which would add up along the tree."""
+        if self.attempt and self._chosen_hash and self._find_chosen_proposal():
+            self.attempt.decision_path.announce_decision(self._chosen_hash)
+
+    def ensure_attempt(self) -> None:
+        self.attempt = self.attempt or self._start_attempt()
+
+    def apply_chosen_proposal(self) -> None:
+        if (found := self._find_chosen_proposal()) is not None:
+            self.apply_decisions([found[0].decision])
+
+    def apply_decisions(self, decisions: list[Decision]) -> None:
+        history, ended, self._chosen_hash = self._history, self.attempt, None
+        was_ready = ended is not None and ended.is_ready
+        if self.deciding_attempt is not None:
+            self.deciding_attempt.decision_path.announce_decision(decisions[0].compute_hash())
+        self._store_proposed_labels(decisions[0])
+        self._labelless = None
+        self._height_states.end_height(decisions[0])
+        first_retained_round = history.first_retained_round
+        history.append_decisions(decisions)
+        discard_abandoned_rows(self._disk, history, decisions, self._identity)
+        for round_number in range(first_retained_round, history.first_retained_round):
+            for height in history.list_batch_heights(round_number) + history.list_summed_heights(
+                round_number
+            ):
+                archive_closed_sets(self._disk, height)
+        erase_removed_voters(self._disk, history)
+        stored_rounds = {stored.round_number for item in decisions for stored in item.stored}
+        rounds = stored_rounds.union(item.round_number for item in decisions)
+        erase_unneeded_votes(self._disk, history, sorted(rounds))
+        if ended is not None:
+            self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
+        self._freshness.handle_decisions(decisions)
+        self._finality.handle_new_height(was_ready)
+        if self._retained_label_count is not None:
+            self._labels.truncate_labels(self._retained_label_count)
+        history.truncate_tables()
+        # Other decisions can be learned again, so their fsync can wait for the warm-up.
+        if any(item.joins or item.removals or item.accepted_removals for item in decisions):
+            self._disk.request_sync()
+        self._detector.clear_suspicions(history.epoch.layout.reachable)
+        self._detector.handle_new_height()
+        self._blobs.gate.handle_decision()
+        self._folds.handle_new_height()
+        self._heartbeats.handle_new_height()
+        self._leases.handle_new_height()
+        self._repair.handle_decisions(None if ended is None else ended.store)
+        self.attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
+        batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
+        if ended is not None and batch is not None and ended.holder.lacks_closed_set:
+            ended.holder.recover_closed_set(batch, self._height_states.get_store(batch.height))
+        self._catch_up.reset_progress()
+        self._outbox.notify_progress()
+        self._clock.schedule_check(self._clock.now)
+        self._dispatch_early_messages()
+
+    def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
+        """Return None for a peer that is not registered, or whose disk has lost the last labels."""
+        epoch = self._history.epoch
+        has_labels = self._labels.fetch_codec(epoch) is not None
+        self._detector.set_label_state(has_labels)
+        cell = epoch.layout.get_cell(self._identity.index)
+        if not has_labels:
+            self._clock.schedule_tick()
+            has_failed = self._labels.get_silent_sources(epoch.reference_round) is not None
+            if has_failed and cell is not None and self._labelless is None:
+                states = self._height_states.create_empty_states()
+                self._labelless = LabellessAttempt(self._services, cell, states, 0)
+            return None
+        if cell is None:
+            self._disk.request_sync()
+            return None
+        self._meter.handle_new_height(delivery_seconds)
+        attempt = Attempt(self._services, cell, self._height_states, delivery_seconds)
+        if self._labelless is not None:
+            self._labelless.transfer_ballot_state(attempt)
+            self._labelless = None
+        return attempt
+
+    def get_attempt_handlers(self) -> Handlers | None:
+        if self._labelless is not None:
+            return self._labelless.select_handlers()
+        return None if self.attempt is None else self.attempt.handlers
+
+    def _find_chosen_proposal(self) -> tuple[Proposal, Labels | None] | None:
+        """A `Decided` from the standby parent can overtake the proposal."""
+        if self.deciding_attempt is None or self._chosen_hash is None:
+            return None
+        return self.deciding_attempt.fleet_acceptor.find_proposal(self._chosen_hash)
+
+    def _store_proposed_labels(self, decision: Decision) -> None:
+        """This peer's acceptor row may have the last copy, and the decision deletes that row."""
+        attempt, number = self.deciding_attempt, decision.round_number
+        if attempt is None or not isinstance(decision.outcome, Final):
+            return
+        if (found := attempt.fleet_acceptor.find_proposal(decision.compute_hash())) is not None:
+            proposal, labels = found
+            if labels is not None or not self._labels.has_labels(number):
+                encoded = EncodedLabels(not attempt.epoch.reset_height, proposal.labels)
+                self._labels.store_labels(number, encoded, labels)

@@ -1,0 +1,1 @@
+"""The logic of an attempt that involves several roles. attempt.py constructs all of it."""

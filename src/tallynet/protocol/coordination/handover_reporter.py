@@ -1,0 +1,56 @@
+"""Builds what this peer reports about its stored data in each answer to a poll."""
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.consensus.quorum import AcceptorStatus
+from tallynet.protocol.chain.duplicate_indices import read_duplicate_indices
+from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.records.handover import HandoverEvidence, merge_ranges
+
+
+class HandoverReporter:
+    def __init__(self, services: PeerServices) -> None:
+        self._index = services.environment.identity.index
+        self._epoch = services.history.epoch
+        self._disk = services.disk
+        self._freshness = services.freshness
+        self._finality = services.finality
+        self._labels = services.labels
+        self._heartbeats = services.heartbeats
+        self._repair = services.repair
+        self._inventory = services.inventory
+        self._get_history_source = services.get_history_source
+        self._load_layout = services.history.load_released_layout
+
+    def build_evidence(self) -> HandoverEvidence:
+        parents = [] if self._epoch.is_server(self._index) else self._heartbeats.list_parents()
+        return self._build_share_evidence() | HandoverEvidence(
+            inventory=self._inventory.get_inventory(),
+            has_confirmations=self._finality.has_majority,
+            has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
+            history_source=self._get_history_source(),
+        )
+
+    def _build_share_evidence(self) -> HandoverEvidence:
+        own = PeerSet.from_indices([self._index])
+        lacking_labels = NO_PEERS if self._labels.find_missing_round() is None else own
+        is_fetching_labels = lacking_labels and self._repair.find_missing_round() is not None
+        duplicates = read_duplicate_indices(self._disk) & self._epoch.registry.indices
+        if not self._epoch.layout.leaving:  # only the removal of a phone can depend on this peer
+            taking_over = own if is_fetching_labels else NO_PEERS
+            return HandoverEvidence(lacking_labels, taking_over, duplicate_indices=duplicates)
+        label_rounds, tally_rounds = self._repair.blocked_rounds
+        return HandoverEvidence(
+            lacking_labels,
+            own if self._repair.is_taking_over else NO_PEERS,
+            merge_ranges((number, number) for number in label_rounds),
+            merge_ranges((number, number) for number in tally_rounds),
+            duplicates,
+            lacking_logs=own if self._has_lost_released_log() else NO_PEERS,
+        )
+
+    def _has_lost_released_log(self) -> bool:
+        return any(
+            self._freshness.get_acceptor_status(height) is AcceptorStatus.WIPED
+            and self._load_layout(height).is_holder(self._index)
+            for height in self._epoch.ledger.released
+        )

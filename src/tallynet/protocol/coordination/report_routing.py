@@ -1,0 +1,94 @@
+"""Passes each message of the router's tree to the cell leader, a forwarder or the proposer."""
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.coordination.freshness_requester import FreshnessRequester
+from tallynet.protocol.coordination.peer_services import PeerServices
+from tallynet.protocol.messages.membership import ChangeRequest
+from tallynet.protocol.messages.monitoring import (
+    AttendanceReply,
+    AttendanceRequest,
+)
+from tallynet.protocol.messages.reports import (
+    CellReport,
+    CloseRequest,
+    InputLost,
+    RouteRefused,
+)
+from tallynet.protocol.roles.leader.cell_leader import CellLeader
+from tallynet.protocol.roles.proposer.proposer import Proposer
+from tallynet.protocol.services.membership.change_forwarder import ChangeForwarder
+from tallynet.protocol.services.routing.report_forwarder import ReportForwarder
+from tallynet.protocol.services.routing.router import Router
+
+
+class ReportRouting:
+    def __init__(
+        self,
+        services: PeerServices,
+        router: Router,
+        cell_leader: CellLeader,
+        report_forwarder: ReportForwarder,
+        change_forwarder: ChangeForwarder,
+        proposer: Proposer,
+        requester: FreshnessRequester,
+    ) -> None:
+        self._outbox = services.environment.outbox
+        self._is_intermittent = services.environment.identity.certificate.is_intermittent
+        self._heartbeats = services.heartbeats
+        self._forwarder = services.forwarder
+        self._router = router
+        self._cell_leader = cell_leader
+        self._report_forwarder = report_forwarder
+        self._change_forwarder = change_forwarder
+        self._proposer = proposer
+        self._requester = requester
+
+    def route_report(self, sender: int, message: CellReport) -> None:
+        report = self._router.receive_report(sender, message)
+        if report.level == self._router.top_level:
+            self._proposer.handle_report(sender, report)
+        else:
+            self._report_forwarder.handle_report(report)
+
+    def route_changes(self, sender: int, request: ChangeRequest) -> None:
+        if request.level < self._router.top_level:
+            self._change_forwarder.handle_request(sender, request)
+        else:
+            self._proposer.handle_change_request(sender, request)
+
+    def route_close_request(self, sender: int, request: CloseRequest) -> None:
+        self._router.check_address(request.level, request.cells)
+        if request.level == 0:
+            self._cell_leader.handle_close_request(sender, request)
+        else:
+            self._report_forwarder.handle_close_request(sender, request)
+
+    def route_loss(self, sender: int, message: InputLost) -> None:
+        self._router.check_address(message.level, PeerSet.from_indices([message.cell_index]))
+        if message.level == self._router.top_level:
+            self._proposer.supervisor.losses.add_report(message)
+        elif not self._is_intermittent:  # no server takes its word for a loss
+            self._report_forwarder.handle_loss(message)
+
+    def route_refusal(self, sender: int, refusal: RouteRefused) -> None:
+        if refusal.is_from_leader:
+            self._requester.handle_refusal()
+            return
+        if refusal.proposer is None:
+            self._router.check_address(refusal.level, refusal.cells)
+        else:
+            self._forwarder.handle_blocked_proposer(refusal.proposer)
+        if refusal.proposer is not None and refusal.level == 0:
+            self._cell_leader.handle_blocked_proposer(refusal.proposer)
+        elif refusal.proposer is None and refusal.level == self._router.top_level:
+            self._proposer.supervisor.handle_unreachable_cells(refusal.cells)
+        else:
+            self._report_forwarder.handle_refusal(refusal)
+
+    def handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
+        view = self._proposer.supervisor
+        unreachable = (
+            view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()
+        )
+        reply = AttendanceReply(request.height, view.is_voting, view.admitted, unreachable)
+        self._outbox.send_message(sender, reply)
