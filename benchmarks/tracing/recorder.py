@@ -1,0 +1,67 @@
+"""Run the `tallynet` command, and record a peer's frames, commits, timers and client requests."""
+
+import functools
+import os
+import sys
+import time
+import zlib
+from pathlib import Path
+
+from benchmarks.tracing.events import HEADER, Kind
+from tallynet.runtime.process import optimize_imports
+
+
+def compute_checksum(frame: bytes) -> bytes:
+    return zlib.crc32(frame).to_bytes(4)
+
+
+def install_hooks(peer_directory: Path, trace_directory: Path) -> None:
+    with optimize_imports():
+        from tallynet.protocol.client_requests import ClientRequests
+        from tallynet.protocol.peer import Peer
+        from tallynet.runtime.directory import load_peer_config
+        from tallynet.runtime.driver import Driver
+        from tallynet.runtime.transport import Transport
+
+    trace_directory.mkdir(parents=True, exist_ok=True)
+    path = trace_directory / f"{load_peer_config(peer_directory).member.index}.trace"
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    def write_event(kind: Kind, argument: int = 0, payload: bytes = b"") -> None:
+        header = HEADER.pack(time.monotonic(), time.process_time(), kind, argument, len(payload))
+        os.write(descriptor, header + payload)  # unbuffered, since peers are killed
+
+    def record_calls(owner: type, name: str, kind: Kind, describe_call=lambda *_: ()) -> None:
+        method = getattr(owner, name)
+
+        @functools.wraps(method)
+        def call_method(self, *arguments, **options):
+            write_event(kind, *describe_call(*arguments))
+            return method(self, *arguments, **options)
+
+        setattr(owner, name, call_method)
+
+    record_calls(Transport, "send_frame", Kind.SEND, lambda peer, frame, *_: (peer, frame))
+    record_calls(
+        Driver, "_deliver_frame", Kind.RECEIVE, lambda peer, frame: (peer, compute_checksum(frame))
+    )
+    record_calls(Driver, "_start_write", Kind.WRITE)
+    record_calls(Peer, "handle_write_done", Kind.SYNCED)
+    record_calls(Peer, "handle_timeout", Kind.TIMER)
+    record_calls(ClientRequests, "submit_vote", Kind.SUBMIT, lambda number, *_: (number,))
+    read_labels = ClientRequests.read_labels
+
+    def record_labels(self, round_number, now):
+        if (labels := read_labels(self, round_number, now)) is not None:
+            write_event(Kind.LABELS, round_number)
+        return labels
+
+    ClientRequests.read_labels = record_labels
+
+
+if __name__ == "__main__":
+    if sys.argv[1:3] == ["peer", "run"]:
+        install_hooks(Path(sys.argv[3]), Path(os.environ["TRACE_DIRECTORY"]))
+    from tallynet.cli.main import main
+
+    main(prog_name="tallynet")
