@@ -47,7 +47,7 @@ def test_peer_that_sends_other_messages_is_never_pinged(parts):
 
 def test_watch_that_is_not_renewed_ends(parts):
     parts.detector.watch_peer(1)
-    run_ticks(parts, parts.timing.watch_lease_seconds + TICK_SECONDS)
+    run_ticks(parts, parts.timing.ping_interval_seconds + TICK_SECONDS)
     assert run_ticks(parts, 10 * SUSPICION_SECONDS) == []
     assert not parts.detector.suspected
 

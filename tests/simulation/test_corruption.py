@@ -131,7 +131,7 @@ def test_rows_are_served_only_if_the_tally_has_its_digest(probes, settings):
     client = simulation.clients[cell.holders[1]]
     client.read_tally(1, probes)
     simulation.wait_for_answers(10)
-    simulation.scheduler.advance_time(60 + Timing.fold_timeout_seconds)  # peers forget its outputs
+    simulation.scheduler.advance_time(60 + Timing.job_timeout_seconds)  # peers forget its outputs
 
     def clear_slices(fragments):  # a packed slice of zeros is valid, and abstains on each probe
         return [item._replace(data=bytes(len(item.data))) for item in fragments]

@@ -198,7 +198,7 @@ def test_fragments_are_sent_again_on_connections_that_fail_at_their_first_use():
     admit_votes(simulation, [LAST_VOTER])
 
     assert not stale_peers
-    assert simulation.scheduler.now - start_time < FIXED_RATES.receipt_timeout_seconds
+    assert simulation.scheduler.now - start_time < FIXED_RATES.ping_interval_seconds
 
 
 def test_fast_standby_counts_beside_a_slow_executor():

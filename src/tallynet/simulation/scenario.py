@@ -381,7 +381,7 @@ def _add_faults(random: Random, scenario: Scenario) -> Scenario:
     )
     timing = Timing(
         tally_timeout_seconds=random.choice([10, 30, 300]),
-        min_height_seconds=random.choice([10, 60]),
+        checkpoint_delay_seconds=random.choice([10, 60]),
         membership_delay_seconds=random.choice([5, 60]),
         repair_delay_seconds=random.choice([5, 600]),
         repair_interval_seconds=random.choice([0.5, 2]),

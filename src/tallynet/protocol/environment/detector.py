@@ -129,7 +129,7 @@ class FailureDetector:
     def is_impaired(self, peer: int) -> bool:
         """Return whether `peer` is running, although its messages count as silence."""
         time = self._impaired_times.get(peer, -math.inf)
-        return self._clock.now < time + self._timing.return_window_seconds
+        return self._clock.now < time + self._timing.max_retry_delay_seconds
 
     def has_returned_since(self, peer: int, time: float) -> bool:
         return self._return_times.get(peer, -math.inf) >= time
@@ -156,7 +156,7 @@ class FailureDetector:
         if self._reported and peer in self._reported:
             self._adopt_suspicion(peer)
         is_suspected = peer in self.suspected
-        expiry = now + self._timing.watch_lease_seconds
+        expiry = now + self._timing.ping_interval_seconds
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
         else:
@@ -255,7 +255,7 @@ class FailureDetector:
     def ping_predecessors(self, candidates: Iterable[int]) -> None:
         """Use a short timeout for the candidates before this peer: another peer suspects them."""
         for peer in itertools.takewhile(lambda peer: peer != self._index, candidates):
-            self._ping_peer(peer, self._timing.predecessor_timeout_seconds, is_reported=True)
+            self._ping_peer(peer, self._timing.initial_hedge_timeout_seconds, is_reported=True)
 
     def ping_peers(self, peers: Iterable[int]) -> None:
         """Ping `peers` without waiting for their silence first."""
@@ -348,7 +348,7 @@ class FailureDetector:
             self._overdue.discard(sender)
         if self.suspected and sender in self.suspected:
             self.suspected -= PeerSet.from_indices([sender])
-            interval = self._timing.path_check_interval_seconds
+            interval = self._timing.reminder_interval_seconds
             if now < self._return_times.get(sender, -math.inf) + interval:
                 self._flapping.add(sender)
             self._return_times[sender] = now
@@ -388,7 +388,7 @@ class FailureDetector:
 
     def _is_nearly_suspected(self, peer: int) -> bool:
         watch = self._watches.get(peer)
-        margin = self._timing.lookahead_margin_seconds
+        margin = self._timing.ping_timeout_seconds - self._timing.initial_hedge_timeout_seconds
         return watch is not None and self._clock.now >= watch.suspicion_time - margin
 
     def _ping_peer(self, peer: int, timeout: float, is_reported: bool = False) -> None:

@@ -11,7 +11,7 @@ MAX_STEP_COUNT = 16  # with more decisions within one timeout, no lagging peer i
 
 
 class LaggingPeers:
-    """A peer lags if it lacks the last labels, or a decision older than `lag_timeout_seconds`.
+    """A peer lags if it lacks the last labels, or a decision older than `takeover_delay_seconds`.
 
     The age counts from this peer's own step, so the timeouts of several peers do not add up.
     """
@@ -31,7 +31,7 @@ class LaggingPeers:
     def handle_new_height(self, height: int) -> None:
         self._advance_minimum_height()
         self._height = height
-        self._steps.append((self._clock.now + self._timing.lag_timeout_seconds, height))
+        self._steps.append((self._clock.now + self._timing.takeover_delay_seconds, height))
 
     def record_message(self, sender: int, message: Message, has_labels: bool) -> None:
         """`has_labels` describes this peer. Without them, it may need the rows of a lagging one."""
@@ -42,7 +42,9 @@ class LaggingPeers:
             self._behind.discard(sender)
         if type(message) is Pong and message.lacks_labels:
             if has_labels and message.height <= self._height:
-                self._label_expiries[sender] = self._clock.now + self._timing.return_window_seconds
+                self._label_expiries[sender] = (
+                    self._clock.now + self._timing.max_retry_delay_seconds
+                )
         elif self._label_expiries and isinstance(message, Pong | AttemptMessage):
             self._label_expiries.pop(sender, None)
 

@@ -30,7 +30,7 @@ class PathChecks:
     def start_check(self, peer: int, has_connection_failed: bool) -> bool:
         """Return whether to send a padded ping, which is not due soon after another one."""
         time, _ = self._pings.get(peer, (-math.inf, 0))
-        if self._clock.now < time + self._timing.path_check_interval_seconds:
+        if self._clock.now < time + self._timing.reminder_interval_seconds:
             return False
         if not (has_connection_failed or (self._is_server(self._index) and self._is_server(peer))):
             return False
@@ -42,7 +42,7 @@ class PathChecks:
         """Return whether to send the unanswered padded ping again."""
         time, delay = self._pings[peer]
         if is_due := self._clock.now >= time + delay:
-            delay = min(2 * delay, self._timing.path_check_interval_seconds)
+            delay = min(2 * delay, self._timing.reminder_interval_seconds)
             self._pings[peer] = (self._clock.now, delay)
         return is_due
 

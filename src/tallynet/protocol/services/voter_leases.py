@@ -3,7 +3,7 @@
 The leader cannot dial it, and an idle voter does not notice a broken connection before its next
 heartbeat. So near the quorum, the leader asks the missing voters for a *lease*. Each renews it
 every second with all its connected leaders, which also exposes a broken connection. A voter that
-misses a renewal is awaited for `lease_grace_seconds`.
+misses a renewal is awaited for `outage_timeout_seconds`.
 
 The state belongs to an attempt, and outlives a checkpoint. See journal/decisions/voter-leases.md.
 """
@@ -46,8 +46,8 @@ class VoterLeases:
 
     def get_start_time(self) -> float:
         """Return since when every running voter has a lease, or is about to check its leader."""
-        is_current = self._clock.now < self._start_time + self._timing.lease_period_seconds
-        return self._start_time if is_current else math.inf
+        is_old = self._timing.is_long_wait(self._clock.now - self._start_time)
+        return math.inf if is_old else self._start_time
 
     def find_expiry(self, voter: int) -> float | None:
         """Return None without a lease. A restart, which ends it, shows as a later message."""
@@ -55,7 +55,7 @@ class VoterLeases:
         interval = self._timing.compute_renewal_interval(0)
         if due_time is None or self._detector.was_heard_since(voter, due_time + interval):
             return None
-        return due_time + self._timing.lease_grace_seconds
+        return due_time + self._timing.outage_timeout_seconds
 
     def request_leases(self, voters: PeerSet) -> None:
         """Call it on every tick of a leader that awaits `voters`, once the quorum is near."""

@@ -63,7 +63,7 @@ class SliceStandby:
     def set_admissions(self, admissions: Admissions) -> None:
         self._admissions, self._activity_time = admissions, self._clock.now
         if admissions:
-            time = self._clock.now + self._timing.streaming_delay_seconds
+            time = self._clock.now + self._timing.transfer_timeout_seconds
             self._streaming_time = min(self._streaming_time, time)
         if self._assignments is None:
             self._assign_slices()

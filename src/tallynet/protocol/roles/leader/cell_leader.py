@@ -132,7 +132,7 @@ class CellLeader:
     @property
     def _is_stalled(self) -> bool:
         progress_time = max(self._tracker.progress_time, self._voting_time)
-        return self._clock.now >= progress_time + self._timing.stall_timeout_seconds
+        return self._clock.now >= progress_time + self._timing.ping_interval_seconds
 
     def list_waiting_voters(self) -> list[int]:
         """Return the reachable voters whose votes the cell has not admitted."""
@@ -213,11 +213,11 @@ class CellLeader:
         if request.stage > self._stage:
             self._stage = request.stage
             if self._stage is ClosingStage.CHECKPOINT:
-                self._drain_deadline = self._clock.now + self._timing.drain_timeout_seconds
+                self._drain_deadline = self._clock.now + self._timing.batch_interval_seconds
                 self._clock.schedule_check(self._clock.now)
             elif self._stage is ClosingStage.FORCED:
                 self._timely_voters = {*self._tracker.announced}
-                self._upload_deadline = self._clock.now + self._timing.late_upload_timeout_seconds
+                self._upload_deadline = self._clock.now + self._timing.failover_timeout_seconds
         if not self.is_leading:
             self._last_report = None
         if not request.is_answer:  # or a backup's own reports would keep it leading
@@ -265,7 +265,7 @@ class CellLeader:
             self._presence.expire_views()
         # Holders return one by one, and each redirection causes a restore later.
         if is_blocked or self._has_stale_suspicions():
-            self._redirection_time = self._clock.now + self._timing.receipt_timeout_seconds
+            self._redirection_time = self._clock.now + self._timing.ping_interval_seconds
         if proposed is not None and not is_blocked:
             if self._clock.check_deadline(self._redirection_time):
                 self._tracker.request_missing_fragments(proposed.admissions)
@@ -275,7 +275,7 @@ class CellLeader:
 
     def _has_stale_suspicions(self) -> bool:
         """Return whether this peer has just taken the role, perhaps only for a healed partition."""
-        start_time = self._clock.now - self._timing.receipt_timeout_seconds
+        start_time = self._clock.now - self._timing.ping_interval_seconds
         return self._voting_time >= start_time and any(
             self._detector.has_returned_since(holder, start_time) for holder in self._cell.holders
         )
@@ -471,7 +471,7 @@ class CellLeader:
             is_voting=self._is_voting,
             admitted=admitted,
             unreachable=unreachable,
-            returned=self._presence.find_returned_voters(self._timing.return_window_seconds),
+            returned=self._presence.find_returned_voters(self._timing.max_retry_delay_seconds),
             waiting_cells=cells if is_waiting else NO_PEERS,
             blocked_cells=cells if is_blocked else NO_PEERS,
             closed_set_checksums={index: self._closed_summary[1]} if is_closed else {},

@@ -164,7 +164,7 @@ class DispersalTracker:
             receipts = self._receipts[voter, vote_id]
             timeout = self._timing.transfer_timeout_seconds
             if receipts.own_bitmap:
-                timeout = self._timing.receipt_timeout_seconds
+                timeout = self._timing.ping_interval_seconds
             timeout += max(queue_delay, self._detector.delays.get_delay(announcer))
             is_stalled = self._clock.now > receipts.progress_time + timeout
             # The backoff starts again once many holders have returned or stored their fragments.
@@ -178,7 +178,7 @@ class DispersalTracker:
                 and self._retries.should_transmit(
                     (voter, self._unreachable),
                     announcer,
-                    self._timing.redirection_retry_delay_seconds,
+                    self._timing.demand_lease_seconds,
                 )
             ):
                 skipped_bitmap = self._get_durable_bitmap(receipts) | self._reachable_bitmap

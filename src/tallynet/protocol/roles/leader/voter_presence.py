@@ -35,7 +35,9 @@ class VoterPresence:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._settings = environment.identity.settings
-        self._timing = environment.identity.timing
+        self._timing = timing = environment.identity.timing
+        # An idle voter finds that its connection is broken at its next heartbeat, and then dials.
+        self._redial_seconds = timing.heartbeat_interval_seconds + timing.dial_timeout_seconds
         self._detector = detector
         self._epoch = epoch
         self._cell = cell
@@ -65,7 +67,7 @@ class VoterPresence:
     def watch_voters(self, missing: PeerSet, is_stalled: bool, voting_time: float) -> None:
         """Ping the voters without a vote only when the round may be waiting for them."""
         cell, detector = self._cell, self._detector
-        if self._clock.now > self._watch_time + self._timing.watch_lease_seconds:
+        if self._clock.now > self._watch_time + self._timing.ping_interval_seconds:
             self._lead_time = self._clock.now
         self._watch_time = self._clock.now
         self._update_dial_deadline()
@@ -86,7 +88,7 @@ class VoterPresence:
     def request_leases(self, missing: PeerSet, pending: list[int], voting_time: float) -> None:
         """In a long round, the seconds that they save are not worth the phones' traffic."""
         voted_percent = 100 - 100 * len(missing) / len(self._cell.voters)
-        is_young = self._clock.now < voting_time + self._timing.lease_period_seconds
+        is_young = not self._timing.is_long_wait(self._clock.now - voting_time)
         if is_young and voted_percent >= LEASE_QUORUM_SHARE * self._settings.quorum_percent:
             self._leases.request_leases(missing | PeerSet.from_indices(pending))
 
@@ -134,7 +136,7 @@ class VoterPresence:
         dial_deadline = self._dial_deadline
         if self._is_restarted:  # a voter checks its old connection only once it hears of a vote
             start_time = min(voting_time, self._leases.get_start_time())
-            dial_deadline = max(dial_deadline, start_time + self._timing.redial_timeout_seconds)
+            dial_deadline = max(dial_deadline, start_time + self._redial_seconds)
         if self._clock.now < dial_deadline and not all(
             members[voter].is_dialable or detector.was_heard(voter) for voter in missing
         ):
@@ -168,9 +170,7 @@ class VoterPresence:
         check_time = min(loss.time, max(min(self._lead_time, request_time), heard_time))
         # The latest start of the outage. Without one, the request for a lease would have arrived.
         outage_time = min(loss.time - loss.is_timeout * timing.ping_timeout_seconds, request_time)
-        return max(
-            check_time + timing.redial_timeout_seconds, outage_time + timing.lease_grace_seconds
-        )
+        return max(check_time + self._redial_seconds, outage_time + timing.outage_timeout_seconds)
 
     def _set_connected_leaders(self, absent: PeerSet) -> None:
         self._absent = absent
@@ -185,9 +185,9 @@ class VoterPresence:
         is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
         seconds = self._timing.dial_timeout_seconds
         if self._index not in self._connected_leaders:
-            seconds = self._timing.redial_timeout_seconds  # a power loss resets no connection
+            seconds = self._redial_seconds  # a power loss resets no connection
         elif self._is_restarted:  # `is_vote_expected` allows for the voters without a lease
-            seconds = self._timing.lease_grace_seconds
+            seconds = self._timing.outage_timeout_seconds
         deadline = min(self._dial_deadline, self._clock.now + seconds)
         self._dial_deadline = deadline if is_dialled else math.inf
 

@@ -149,7 +149,7 @@ class Heartbeats:
             check_set_limit(heartbeat.reachable, len(subtree.peers), "positions")
             parent = epoch.layout.get_parent_node(heartbeat.node)
             served = self._ensure_node(parent, heartbeat.is_backup)
-            expiry = now + self._timing.heartbeat_timeout_seconds
+            expiry = now + self._timing.failover_timeout_seconds
             if not heartbeat.is_backup:
                 served.primary_expiry = expiry
             served.reports[heartbeat.node][sender] = _Report(
@@ -187,7 +187,7 @@ class Heartbeats:
             served.server_view = (reply.fleet_count, reply.unreachable)
             served.needs_backups, served.quorum_reason = reply.needs_backups, reply.quorum_reason
         elif sender in served.backups or reply.needs_backups:
-            expiry = self._clock.now + self._timing.heartbeat_timeout_seconds
+            expiry = self._clock.now + self._timing.failover_timeout_seconds
             served.backup_views[sender] = _BackupView(
                 reply.fleet_count, reply.needs_backups, expiry
             )
@@ -230,7 +230,7 @@ class Heartbeats:
         """A backup counts no silent child, which would hide a lost quorum."""
         if node not in self._nodes:
             now = self._clock.now
-            report_deadline = now if is_backup else now + self._timing.heartbeat_timeout_seconds
+            report_deadline = now if is_backup else now + self._timing.failover_timeout_seconds
             self._nodes[node] = _ServedNode(
                 node, self.reachable_count, report_deadline, send_time=now
             )
@@ -444,7 +444,7 @@ class Heartbeats:
         delay = self._detector.delays.get_delay(peer)
         time = self._clock.now - delay
         was_heard = self._detector.was_heard_since(
-            peer, time - self._timing.heartbeat_timeout_seconds
+            peer, time - self._timing.failover_timeout_seconds
         )
         return delay > 0 and (time < deadline or was_heard)
 

@@ -112,7 +112,7 @@ class SilentServers:
             return
         self._check_time, self._pinged = now + timing.retry_delay_seconds, NO_PEERS
         servers = self._find_unreachable_peers() & self._history.epoch.layout.placement.servers
-        start_time = now - timing.heartbeat_timeout_seconds
+        start_time = now - timing.failover_timeout_seconds
         self._unlisted = PeerSet.from_indices(
             peer
             for peer in servers

@@ -133,7 +133,7 @@ class UplinkMeter:
             self._measurement, self._retry_time = self._start_measurement(), math.inf
         else:
             measurement.pending = self._start_sample(measurement.target)
-        self._schedule_step(self._timing.measurement_timeout_seconds)
+        self._schedule_step(self._timing.demand_lease_seconds)
 
     def get_measured_uplink(self) -> int:
         """Return the rate in kbit/s if the registry disagrees with it, and otherwise 0."""

@@ -69,9 +69,7 @@ class AbortPolicy:
     def build_bootstrap(self, reachable: PeerSet) -> Bootstrap | None:
         # A process that is confirmed before this decision is fresh for round 1.
         is_complete = self._epoch.registry.acceptors <= reachable & self._prover.confirmed
-        if is_complete or self._polls.check_timeout(
-            reachable, self._timing.bootstrap_timeout_seconds
-        ):
+        if is_complete or self._polls.check_timeout(reachable, self._timing.outage_timeout_seconds):
             return Bootstrap()
         return None
 
@@ -88,7 +86,7 @@ class AbortPolicy:
         if is_split and (abort.cause is AbortCause.BLOCKED_CELL or abort.cause in _LOSS_KINDS):
             timeout = self._compute_split_timeout()
         elif abort.cause is AbortCause.BLOCKED_CELL and self._can_cells_commit(fleet):
-            timeout = self._timing.leader_abort_timeout_seconds
+            timeout = self._timing.failover_timeout_seconds
         # A cell's report lags behind a heal, but then some leader reports returned voters.
         elif abort.cause is AbortCause.BLOCKED_CELL and not self._supervisor.returned_count:
             timeout = self._timing.cell_abort_timeout_seconds
@@ -127,7 +125,7 @@ class AbortPolicy:
         voters = supervisor.blocked_leaders.find_blocked_voters() - supervisor.admitted
         # A voter also asks this side briefly while the other one admits its vote.
         self._waiting_time = min(self._waiting_time, self._clock.now) if voters else math.inf
-        timeout = self._timing.leader_abort_timeout_seconds
+        timeout = self._timing.failover_timeout_seconds
         idle_seconds = max(0.0, self._waiting_time - min(self._polls.start_time, self._clock.now))
         return min(
             idle_seconds

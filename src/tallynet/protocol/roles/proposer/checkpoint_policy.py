@@ -90,7 +90,7 @@ class CheckpointPolicy:
     def _is_height_full(self) -> bool:
         """The work of a cell's holders for each entry of its log grows with that log."""
         epoch, supervisor = self._epoch, self._supervisor
-        if self._clock.now < self._start_time + self._timing.min_height_seconds:
+        if self._clock.now < self._start_time + self._timing.checkpoint_delay_seconds:
             return False
         vote_count = len(supervisor.admitted - epoch.ledger.voters)
         is_full = vote_count >= MAX_CELL_VOTE_COUNT * len(epoch.layout.cells)

@@ -80,5 +80,5 @@ class LossReports:
         return max(map(self._times.__getitem__, self.list_proven_losses(kind)), default=-math.inf)
 
     def _list_reports(self) -> dict[Loss, float]:
-        start_time = self._clock.now - self._timing.loss_report_lifetime_seconds
+        start_time = self._clock.now - self._timing.abort_timeout_seconds
         return {loss: time for loss, time in self._times.items() if time > start_time}

@@ -211,7 +211,7 @@ class Proposer:
     def _is_proposal_spreading(self) -> bool:
         """The sender of large labels answers pings late, and a new ballot would waste them."""
         timing, relay = self._timing, self._relay
-        seconds = compute_chunk_wait(timing.predecessor_timeout_seconds, relay.tail_count)
+        seconds = compute_chunk_wait(timing.initial_hedge_timeout_seconds, relay.tail_count)
         return relay.delivery_seconds < min(seconds, timing.transfer_timeout_seconds)
 
     def _renew_ballot(self) -> None:

@@ -44,7 +44,7 @@ class ReturnedServers:
         is_aborted = self._epoch.attempt > 1 and self._epoch.height == self._epoch.attempt_height
         if is_aborted and self.peers <= self._epoch.layout.absent:
             count += 1  # the last abort may have excluded them for their partial links
-        return self._timing.renewal_backoff_seconds * 2.0 ** (count - 1) if count else 0
+        return self._timing.checkpoint_delay_seconds * 2.0 ** (count - 1) if count else 0
 
     def _count_futile_renewals(self) -> int:
         """Count these servers' renewals since a `Final` last listed them all as reachable."""

@@ -189,7 +189,7 @@ class Supervisor:
     @property
     def needs_poll(self) -> bool:
         """Whether the tally has long been held up by reports of a minority, which may be wrong."""
-        deadline = self._start_times[Phase.TALLYING] + self._timing.minority_report_timeout_seconds
+        deadline = self._start_times[Phase.TALLYING] + self._timing.failover_timeout_seconds
         return self._clock.now > deadline and not self._is_quorum_stable
 
     @property
@@ -376,14 +376,14 @@ class Supervisor:
             return
         # Each change is passed on to all unfinished tasks, so changes are collected first.
         interval = (
-            self._timing.suspicion_sharing_interval_seconds
+            self._timing.poll_interval_seconds
             if unreachable - self._shared
-            else self._timing.suspicion_withdrawal_interval_seconds
+            else self._timing.ping_timeout_seconds
         )
         if now >= self._sharing_time + interval:
             self._shared, self._sharing_time = unreachable, now
         is_settled = (
-            self._is_quorum_stable or now >= self._poll_time + self._timing.return_window_seconds
+            self._is_quorum_stable or now >= self._poll_time + self._timing.max_retry_delay_seconds
         )
         suspicions = self._shared if is_settled else NO_PEERS
         self._height_state.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
@@ -443,12 +443,12 @@ class Supervisor:
     def _send_close_requests(self) -> None:
         """Wake the cells' leaders, ask them to close, and tell them why the round is delayed."""
         voting_time = self._start_times[Phase.VOTING]
-        is_delayed = self._clock.now >= voting_time + self._timing.progress_delay_seconds
+        is_delayed = self._clock.now >= voting_time + self._timing.transfer_timeout_seconds
         progress = self._describe_progress()
         has_progress_changed = (
             is_delayed
             and progress != self._progress
-            and self._clock.now >= self._progress_time + self._timing.progress_interval_seconds
+            and self._clock.now >= self._progress_time + self._timing.retry_delay_seconds
         )
         if has_progress_changed:
             self._progress, self._progress_time = progress, self._clock.now

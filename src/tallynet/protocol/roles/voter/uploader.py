@@ -167,7 +167,7 @@ class Uploader:
     def _has_delegate_failed(self, delegate: int, request: DispersalRequest) -> bool:
         """Return whether a leader that reaches most holders has long missed the vote."""
         is_leader_connected = 2 * len(request.unreachable) < len(self._cell.holders)
-        timeout = self._timing.delegate_timeout_seconds  # it may only be overloaded
+        timeout = self._timing.job_timeout_seconds  # it may only be overloaded
         if delegate == self._index:
             missed = (self._cell.rule.members & self._detector.suspected) - request.unreachable
             timeout = self._timing.takeover_delay_seconds if missed else math.inf

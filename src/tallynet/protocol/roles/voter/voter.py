@@ -271,7 +271,7 @@ class Voter:
         return others if backup is None else others | PeerSet.from_indices([backup])
 
     def _request_admission(self, key: int | None, leader: int, digest: bytes) -> None:
-        delay = self._timing.admission_retry_delay_seconds
+        delay = self._timing.transfer_timeout_seconds
         delay += self._detector.delays.get_overload_delay(leader)
         if self._retries.should_transmit(key, leader, delay):
             request = AdmitRequest(

@@ -423,7 +423,7 @@ class Relay:
 
     def _forward_request(self, broadcast: _Broadcast) -> None:
         # An Accept carries the labels, and can take seconds to reach a whole subtree.
-        delay = self._timing.proposal_retry_delay_seconds if broadcast.is_accept else None
+        delay = self._timing.max_retry_delay_seconds if broadcast.is_accept else None
         for child in sorted(broadcast.pending_nodes - {broadcast.node}):
             server = self._select_server(broadcast, child)
             if server is None:

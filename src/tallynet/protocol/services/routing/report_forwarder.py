@@ -23,7 +23,7 @@ from tallynet.protocol.services.routing.router import Router
 
 # The minimum time between two reports of one node, if more than the admitted votes have changed.
 STATE_REPORT_INTERVAL_SECONDS = 0.05
-# Otherwise, so many children of a node report in each `Timing.progress_interval_seconds`.
+# Otherwise, so many children of a node report in each `Timing.retry_delay_seconds`.
 PROGRESS_REPORT_COUNT = 2
 
 _Node = tuple[int, PeerSet]  # a level and a group
@@ -115,7 +115,7 @@ class ReportForwarder:
         ):
             last = None  # a read must not displace the reports of the open round
         if last is None or now >= last.start_time + timing.retry_delay_seconds / 2:
-            expiry = now + timing.loss_report_lifetime_seconds
+            expiry = now + timing.abort_timeout_seconds
             self._deliveries[key] = _Delivery(replace(message, level=level), now, expiry)
             self._advance_delivery(key)
 
@@ -162,7 +162,7 @@ class ReportForwarder:
     def _compute_progress_interval(self, node: _Node) -> float:
         (level, group), router, timing = node, self._router, self._timing
         sibling_count = len(router.get_group(level + 1, group.get_lowest())) / len(group)
-        interval = timing.progress_interval_seconds * max(1, sibling_count / PROGRESS_REPORT_COUNT)
+        interval = timing.retry_delay_seconds * max(1, sibling_count / PROGRESS_REPORT_COUNT)
         return min(interval, timing.max_retry_delay_seconds)
 
     def _advance_reports(self, key: tuple[_Node, PeerSet]) -> None:

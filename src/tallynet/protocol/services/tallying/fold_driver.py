@@ -103,7 +103,7 @@ class FoldDriver:
                 history.get_last_height(round_number), self._is_overdue(round_number)
             ):
                 del self._deadlines[round_number]
-                time = self._clock.now + self._timing.recording_delay_seconds
+                time = self._clock.now + self._timing.checkpoint_delay_seconds
                 self._recording_time = min(self._recording_time, time)
 
     def _find_start_time(self) -> float:
@@ -126,14 +126,14 @@ class FoldDriver:
         }
         if not self._unstored_rounds:
             return math.inf
-        delay = ranked.index(self._index) * timing.fold_timeout_seconds
+        delay = ranked.index(self._index) * timing.job_timeout_seconds
         return self._compute_earliest_time() + delay
 
     def _compute_earliest_time(self) -> float:
         """Leave the links to the decision's labels, unless no height lasts long enough for that."""
         timing = self._timing
         is_starved = (
-            min(self._final_times.values()) + timing.fold_timeout_seconds < self._height_time
+            min(self._final_times.values()) + timing.job_timeout_seconds < self._height_time
         )
         return self._height_time + (0 if is_starved else timing.warm_up_delay_seconds)
 
@@ -149,9 +149,7 @@ class FoldDriver:
         rounds.sort(key=lambda number: (counts[number], number not in active, -number))
         self._timeout_counts = Counter({n: counts[n] for n in rounds if counts[n]})
         self._deadlines = {
-            number: active.get(
-                number, now + self._timing.fold_timeout_seconds * 2 ** counts[number]
-            )
+            number: active.get(number, now + self._timing.job_timeout_seconds * 2 ** counts[number])
             for number in rounds[:MAX_ACTIVE_FOLD_COUNT]
         }
 
@@ -164,7 +162,7 @@ class FoldDriver:
         if epoch.layout.leaving or epoch.height > epoch.round_height:
             return True
         deadline = min(
-            self._height_time + timing.fold_timeout_seconds,
+            self._height_time + timing.job_timeout_seconds,
             self._final_times[round_number] + timing.repair_delay_seconds / 2,
         )
         return self._clock.now >= deadline

@@ -228,7 +228,7 @@ class HeightStates:
         self._counts[height] = counts
         self._add_store(store.epoch, store.fragment_store)
         if isinstance(outcome, Final):  # reads need it until a decision records the stored sum
-            self._expiries[height] += self._timing.fold_timeout_seconds
+            self._expiries[height] += self._timing.job_timeout_seconds
 
     def handle_message(self, sender: int, message: TallyMessage) -> None:
         height = message.subject_height
