@@ -25,6 +25,5 @@ a false alarm fails it too. Its three scenarios take 7 to 15 s each.
 
 ## Not done
 
-`noiseprotocol` has an upper bound, but the transport still reads its cipher keys and the remote static key from undocumented attributes. Its public
-API gives neither, and the responder needs the second. The choices are an IK handshake of our own on `cryptography`, tested against that library, or TLS 1.3.
+`noiseprotocol` got an upper bound at first, and was then [replaced](noise-handshake.md).
 SIGTERM does not hand roles over yet; that needs stable leaders.

@@ -16,8 +16,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple, NoReturn, Protocol, cast
 
-from noise.connection import NoiseConnection
-
 from tallynet.protocol.genesis import Member, Removal
 from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
@@ -34,6 +32,7 @@ from tallynet.runtime.handshake import (
 )
 from tallynet.runtime.limits import TransportLimits
 from tallynet.runtime.logs import log_warning
+from tallynet.runtime.noise_ik import Initiator, Responder
 from tallynet.runtime.sockets import (
     TcpState,
     count_kernel_bytes,
@@ -100,7 +99,8 @@ class ConnectionOwner(Protocol):
 
 class Connection(asyncio.Protocol):
     _stream: asyncio.Transport
-    _noise: NoiseConnection
+    _initiator: Initiator  # of an outbound connection, during its handshake
+    _responder: Responder  # of an inbound one
 
     def __init__(self, owner: ConnectionOwner) -> None:
         self.peer = -1  # of an inbound connection: unknown until its request has arrived
@@ -135,13 +135,15 @@ class Connection(asyncio.Protocol):
         self._dial_task = start_background_task(self._open_stream(remote, dialer))
 
     def send_response(self, link_id: bytes) -> None:
-        self._write_handshake_record(write_response(self._noise, Response(link_id)))
-        self._finish_handshake()
+        message, ciphers = write_response(self._responder, Response(link_id))
+        del self._responder
+        self._write_handshake_record(message)
+        self._cipher = FrameCipher(ciphers)
         self._handle_record = self._handle_confirmation
 
     def refuse_request(self, refusal: str | Removal) -> NoReturn:
         response = self._owner.authenticator.build_refusal(refusal)
-        self._write_handshake_record(write_response(self._noise, response))
+        self._write_handshake_record(write_response(self._responder, response)[0])
         raise WireError(describe_refusal(refusal))
 
     def send_frame(self, frame: bytes) -> None:
@@ -208,12 +210,12 @@ class Connection(asyncio.Protocol):
             self._owner.handle_accept(self)
             return
         try:
-            self._noise, message = self._owner.authenticator.write_request(*self._request)
+            self._initiator = self._owner.authenticator.start_handshake(*self._request)
         except WireError as error:
             self._reject_connection(error)
         else:
             enable_keepalive(transport, self._owner.limits.response_delay_seconds)
-            self._write_handshake_record(message)
+            self._write_handshake_record(self._initiator.request)
 
     def data_received(self, data: bytes) -> None:
         self._owner.counters.received_bytes += len(data)
@@ -278,7 +280,8 @@ class Connection(asyncio.Protocol):
 
     def _handle_request(self, message: bytes) -> None:
         authenticator = self._owner.authenticator
-        self._noise, request, self.remote_public_key = authenticator.read_request(message)
+        self._responder, request = authenticator.read_request(message)
+        self.remote_public_key = self._responder.remote_public_key
         if refusal := authenticator.find_refusal(request, self.remote_public_key):
             self.refuse_request(refusal)
         self.peer, self.remote_link_id = request.peer, request.link_id
@@ -287,14 +290,15 @@ class Connection(asyncio.Protocol):
 
     def _handle_response(self, message: bytes) -> None:
         try:
-            response = self._owner.authenticator.read_response(self._noise, message)
+            response, ciphers = self._owner.authenticator.read_response(self._initiator, message)
         except ExcludedError as error:
             self._owner.handle_exclusion(error.exclusion)
             raise
         self.remote_link_id = response.link_id
         if not self._stream.is_closing():
             disable_keepalive(self._stream)
-        self._finish_handshake()
+        del self._initiator
+        self._cipher = FrameCipher(ciphers)
         self.send_frame(b"")
         self._mark_established()
 
@@ -320,10 +324,6 @@ class Connection(asyncio.Protocol):
             if not self._stream.is_closing():
                 self._stream.write_eof()
             self._owner.handle_close_request(self)
-
-    def _finish_handshake(self) -> None:
-        self._cipher = FrameCipher(self._noise)
-        del self._noise
 
     def _mark_established(self) -> None:
         self._cancel_timer()

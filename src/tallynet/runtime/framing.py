@@ -4,20 +4,15 @@ Noise limits a message to 65,535 bytes. A record of exactly that length is conti
 one, so a frame needs no header of its own, and its end is authenticated with its content.
 """
 
-import struct
-
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
-from noise.connection import NoiseConnection
 
 from tallynet.runtime.handshake import WireError
+from tallynet.runtime.noise_ik import NONCE, TAG_BYTES, TransportCiphers
 
 LENGTH_BYTES = 2
 MAX_RECORD_BYTES = 65_535
-TAG_BYTES = 16
 MAX_CHUNK_BYTES = MAX_RECORD_BYTES - TAG_BYTES
 MAX_FRAME_BYTES = 48 * 2**20  # a message of 32 MiB, and others that are sent with it
-_NONCE = struct.Struct("<4xQ")  # Noise, section 12.3; it raises before a counter could repeat
 
 
 def encode_record(message: bytes) -> bytes:
@@ -29,11 +24,8 @@ class FrameCipher:
 
     __slots__ = ("_chunks", "_received_count", "_receiving_key", "_sending_key", "_sent_count")
 
-    def __init__(self, noise: NoiseConnection) -> None:
-        """Take over the keys of `noise`, which must not encrypt any transport message itself."""
-        # The library's cipher states add four Python calls to each record.
-        self._sending_key = ChaCha20Poly1305(noise.noise_protocol.cipher_state_encrypt.k)
-        self._receiving_key = ChaCha20Poly1305(noise.noise_protocol.cipher_state_decrypt.k)
+    def __init__(self, ciphers: TransportCiphers) -> None:
+        self._sending_key, self._receiving_key = ciphers
         self._sent_count = self._received_count = 0
         self._chunks: list[bytes] = []
 
@@ -52,7 +44,7 @@ class FrameCipher:
     def decrypt_record(self, message: bytes) -> bytes | None:
         """Return the frame that the Noise message `message` completes, if any."""
         try:
-            chunk = self._receiving_key.decrypt(_NONCE.pack(self._received_count), message, None)
+            chunk = self._receiving_key.decrypt(NONCE.pack(self._received_count), message, None)
         except InvalidTag:
             raise WireError("a record failed authentication") from None
         self._received_count += 1
@@ -68,6 +60,6 @@ class FrameCipher:
         return frame
 
     def _encrypt_record(self, chunk: bytes) -> bytes:
-        nonce = _NONCE.pack(self._sent_count)
+        nonce = NONCE.pack(self._sent_count)
         self._sent_count += 1
         return encode_record(self._sending_key.encrypt(nonce, chunk, None))

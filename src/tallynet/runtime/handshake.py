@@ -5,22 +5,20 @@ from collections.abc import Callable, Mapping
 from typing import Literal, Protocol, TypeVar
 
 import msgspec
-from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec import Struct
-from noise.backends.default.keypairs import KeyPair25519
-from noise.connection import Keypair, NoiseConnection
-from noise.exceptions import NoiseValueError
 
 from tallynet.protocol.genesis import Genesis, Member, Removal
 from tallynet.protocol.records.key_order import KeyOrders
 from tallynet.protocol.records.keyring import Keyring
+from tallynet.runtime.noise_ik import HandshakeError, Initiator, Responder, TransportCiphers
 
-NOISE_PROTOCOL_NAME = b"Noise_IK_25519_ChaChaPoly_SHA256"
 # Magic, wire version, prefix of the genesis digest, probe count, class count. The layout is the
 # same in every wire version, so that any two releases can name their difference.
 _PREAMBLE = struct.Struct(">4sH8sII")
 PREAMBLE_BYTES = _PREAMBLE.size
 _MAGIC = b"TALY"
+_INVALID_MESSAGE = "the handshake message is invalid or is meant for another key"
 
 Exclusion = Literal["removed", "duplicate_key", "duplicate_index", "void_certificate"]
 # The last three are also the refusals on the wire. A removal needs the operator's signature.
@@ -98,7 +96,7 @@ class Authenticator:
         self.certified_acceptors: set[int] = set()
         self._read_removal = read_removal
         self._report_duplicate_index = report_duplicate_index
-        self._key_pair = KeyPair25519.from_private_bytes(private_key)  # costs a multiplication
+        self._key = X25519PrivateKey.from_private_bytes(private_key)  # costs a multiplication
         self._get_keyring = get_keyring
         self._first_keyring = Keyring.from_genesis(genesis)
         self._key_orders = key_orders
@@ -108,6 +106,7 @@ class Authenticator:
         self.preamble = _PREAMBLE.pack(
             _MAGIC, wire_version, self._genesis_digest, settings.probe_count, settings.class_count
         )
+        self._prologue = self.preamble + self._genesis_digest
 
     def check_preamble(self, preamble: bytes) -> None:
         if preamble == self.preamble:
@@ -119,27 +118,20 @@ class Authenticator:
             f"this peer has {_describe_preamble(self.preamble)}"
         )
 
-    def write_request(self, remote: Member, link_id: bytes) -> tuple[NoiseConnection, bytes]:
-        """Start a handshake as the initiator. Return its state and its first message."""
-        noise = self._create_noise()
+    def start_handshake(self, remote: Member, link_id: bytes) -> Initiator:
         identity = self.member if self.member.signature else self.member.index
+        payload = msgspec.msgpack.encode(Request(link_id, identity, self._key_orders))
         try:
-            noise.set_as_initiator()
-            noise.set_keypair_from_public_bytes(Keypair.REMOTE_STATIC, remote.public_key)
-            noise.start_handshake()
-            request = Request(link_id, identity, self._key_orders)
-            message = noise.write_message(msgspec.msgpack.encode(request))
-        except (NoiseValueError, ValueError) as error:
+            return Initiator(self._prologue, self._key, remote.public_key, payload)
+        except HandshakeError as error:
             raise WireError(f"the public key of peer {remote.index} is invalid") from error
-        return noise, bytes(message)
 
-    def read_request(self, message: bytes) -> tuple[NoiseConnection, Request, bytes]:
-        """Start a handshake as the responder. Return its state, the request and the remote key."""
-        noise = self._create_noise()
-        noise.set_as_responder()
-        noise.start_handshake()
-        request = _read_payload(noise, message, Request)
-        return noise, request, noise.noise_protocol.handshake_state.rs.public_bytes
+    def read_request(self, message: bytes) -> tuple[Responder, Request]:
+        try:
+            responder = Responder(self._prologue, self._key, message)
+        except HandshakeError as error:
+            raise WireError(_INVALID_MESSAGE) from error
+        return responder, _decode_payload(responder.payload, Request)
 
     def find_refusal(self, request: Request, public_key: bytes) -> str | Removal:
         """Return "" to accept. Only the holder of an enrolled key learns about the registry."""
@@ -181,11 +173,17 @@ class Authenticator:
             self._report_duplicate_index(peer)
         return is_revoked
 
-    def read_response(self, noise: NoiseConnection, message: bytes) -> Response:
+    def read_response(
+        self, initiator: Initiator, message: bytes
+    ) -> tuple[Response, TransportCiphers]:
         """Raise `WireError` for a refusal. Without the operator's signature, it removes no peer."""
-        response = _read_payload(noise, message, Response)
+        try:
+            payload, ciphers = initiator.read_response(message)
+        except HandshakeError as error:
+            raise WireError(_INVALID_MESSAGE) from error
+        response = _decode_payload(payload, Response)
         if not (refusal := response.refusal):
-            return response
+            return response, ciphers
         message_text = f"refused by the remote peer: {describe_refusal(refusal)}"
         keyrings = self._get_keyring().iterate_successors(response.key_orders)
         if (
@@ -199,12 +197,6 @@ class Authenticator:
                 raise ExcludedError(message_text, exclusion)
         raise WireError(message_text)
 
-    def _create_noise(self) -> NoiseConnection:
-        noise = NoiseConnection.from_name(NOISE_PROTOCOL_NAME)
-        noise.set_prologue(self.preamble + self._genesis_digest)
-        noise.noise_protocol.keypairs["s"] = self._key_pair
-        return noise
-
     def _is_enrolled(self, request: Request, public_key: bytes, keyring: Keyring) -> bool:
         if isinstance(identity := request.identity, int):
             members = self._first_members
@@ -215,8 +207,8 @@ class Authenticator:
         )
 
 
-def write_response(noise: NoiseConnection, response: Response) -> bytes:
-    return bytes(noise.write_message(msgspec.msgpack.encode(response)))
+def write_response(responder: Responder, response: Response) -> tuple[bytes, TransportCiphers]:
+    return responder.write_response(msgspec.msgpack.encode(response))
 
 
 def describe_refusal(refusal: str | Removal) -> str:
@@ -225,11 +217,11 @@ def describe_refusal(refusal: str | Removal) -> str:
     return refusal
 
 
-def _read_payload(noise: NoiseConnection, message: bytes, payload_type: type[_Payload]) -> _Payload:
+def _decode_payload(payload: bytes, payload_type: type[_Payload]) -> _Payload:
     try:
-        return msgspec.msgpack.decode(noise.read_message(message), type=payload_type)
-    except (InvalidTag, NoiseValueError, ValueError, RecursionError, msgspec.DecodeError) as error:
-        raise WireError("the handshake message is invalid or is meant for another key") from error
+        return msgspec.msgpack.decode(payload, type=payload_type)
+    except (ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise WireError(_INVALID_MESSAGE) from error
 
 
 def _describe_preamble(preamble: bytes) -> str:

@@ -25,12 +25,13 @@ from tallynet.protocol.messages.frames import LARGE_FRAME_BYTES
 from tallynet.runtime.connection import Connection, TrafficCounters
 from tallynet.runtime.dialer import CONNECT_ERRORS, Dialer
 from tallynet.runtime.event_loop import start_server
-from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES, TAG_BYTES
+from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_FRAME_BYTES
 from tallynet.runtime.handshake import EXCLUSION_REASONS, Authenticator, Exclusion
 from tallynet.runtime.hosts import find_own_addresses, is_loopback_host, resolve_host
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
 from tallynet.runtime.listen_options import SocketAddress
 from tallynet.runtime.logs import log_info, log_warning
+from tallynet.runtime.noise_ik import TAG_BYTES
 from tallynet.runtime.path_monitor import STALLED_TIMEOUT_COUNT, PathMonitor
 from tallynet.runtime.tasks import start_background_task
 from tallynet.runtime.transfer_monitor import (
