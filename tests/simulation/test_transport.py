@@ -188,3 +188,17 @@ def test_frame_for_a_stalled_connection_replaces_it():
     scheduler.advance_time(1)
     assert [height for _, height in recorders[1].frames] == [1]
     assert (recorders[0].failure_times, recorders[0].reconnections) == ([], [1])
+
+
+@pytest.mark.parametrize(
+    ("has_trailer", "round_trip_count", "timeout"), [(False, 1, 0.2), (True, 1.5, 0)]
+)
+def test_trailer_replaces_the_timeout_for_a_lost_last_packet(
+    has_trailer, round_trip_count, timeout
+):
+    scheduler, transports, recorders = build_network([MEGABYTE_LINK] * 2)
+    transports[0]._network.delivery_rate = 0  # the retransmission succeeds
+    transports[0].send_frame(1, build_frame(7, 100, 1)._replace(has_trailer=has_trailer))
+    scheduler.advance_time(1)
+    arrival_time = 1 + 0.02 + round_trip_count * 0.04 + timeout
+    assert recorders[1].frames == [(pytest.approx(arrival_time, abs=0.001), 7)]

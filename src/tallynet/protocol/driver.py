@@ -27,6 +27,7 @@ class PeerDriver(ABC):
         messages_by_peer: dict[int, list[Message]] = {}
         for peer, message in effects.messages:
             messages_by_peer.setdefault(peer, []).append(message)
+        self._schedule_trailers(effects.trailers & messages_by_peer.keys())
         # Each child of a relay gets a chunk in turn, and can forward it while the next ones arrive.
         for frames in itertools.zip_longest(*map(split_frames, messages_by_peer.values())):
             for peer, messages in zip(messages_by_peer, frames, strict=True):
@@ -63,6 +64,10 @@ class PeerDriver(ABC):
 
     @abstractmethod
     def _send_messages(self, peer: int, messages: list[Message]) -> None: ...
+
+    @abstractmethod
+    def _schedule_trailers(self, peers: set[int]) -> None:
+        """They follow the frames that are sent next."""
 
     @abstractmethod
     def _connect_peer(self, peer: int) -> None: ...

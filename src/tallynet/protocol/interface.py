@@ -78,6 +78,8 @@ class Effects(Struct):
     deadline: float
     # True if a client request that got a "not yet" result may now get another one.
     has_progress: bool
+    # Peers whose last frame of `messages` gets a trailer; see `Outbox.send_trailer`.
+    trailers: set[int]
 
 
 class VoteState(enum.Enum):

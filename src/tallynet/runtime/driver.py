@@ -17,7 +17,12 @@ from tallynet.protocol.diagnosis import DIVERGENCE_REASON
 from tallynet.protocol.driver import TIMER_RESOLUTION_SECONDS, PeerDriver
 from tallynet.protocol.interface import Cause, Status, WriteBatch
 from tallynet.protocol.messages.base import Message
-from tallynet.protocol.messages.frames import WIRE_VERSION, decode_messages, encode_frames
+from tallynet.protocol.messages.frames import (
+    TRAILER_FRAME,
+    WIRE_VERSION,
+    decode_messages,
+    encode_frames,
+)
 from tallynet.protocol.messages.monitoring import Heartbeat
 from tallynet.protocol.peer import DEFAULT_TIMING, Peer
 from tallynet.protocol.records.registry import Registry
@@ -276,6 +281,14 @@ class Driver(PeerDriver):
         is_heartbeat = len(messages) == 1 and type(messages[0]) is Heartbeat
         for frame in encode_frames(messages):
             self.transport.send_frame(peer, frame, is_heartbeat)
+
+    def _schedule_trailers(self, peers: set[int]) -> None:
+        if peers:  # the loop joins the writes of one iteration, which would share a segment
+            self._loop.call_later(TIMER_RESOLUTION_SECONDS, self._send_trailers, peers)
+
+    def _send_trailers(self, peers: set[int]) -> None:
+        for peer in peers:
+            self.transport.send_if_connected(peer, TRAILER_FRAME)
 
     def _connect_peer(self, peer: int) -> None:
         self.transport.connect_peer(peer)

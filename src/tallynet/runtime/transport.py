@@ -216,6 +216,11 @@ class Transport:
                 _Link.count_unsent_bytes, limit, "send queue"
             )
 
+    def send_if_connected(self, peer: int, frame: bytes) -> None:
+        link = self._links.get(peer)
+        if link is not None and link.established and not link.established[0].is_closing:
+            self.send_frame(peer, frame)
+
     def disconnect_revoked_peers(self) -> None:
         """Apply a change of the registry."""
         for link in list(self._links.values()):

@@ -22,6 +22,7 @@ class Frame(NamedTuple):
     data: bytes  # their encoding
     send_time: float
     cause: Any = None  # the sender's `Process.cause`
+    has_trailer: bool = False
 
     def compute_type_shares(self) -> dict[str, float]:
         """Return the share of the encoded bytes, by the name of the message type."""

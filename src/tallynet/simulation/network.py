@@ -137,7 +137,8 @@ class Network:
         is_shared = len(encodings) == 1 and not self._scenario.is_encoded
         for data in encodings:
             content = messages if is_shared else decode_messages(data)
-            frame = Frame(content, data, self.scheduler.now, process.cause)
+            has_trailer = destination in process.trailer_peers and data is encodings[-1]
+            frame = Frame(content, data, self.scheduler.now, process.cause, has_trailer)
             self.transports[process.index].send_frame(destination, frame)
 
     def _deliver_later(self, delay: float, source: int, destination: int, frame: Frame) -> None:

@@ -133,6 +133,7 @@ class Process(PeerDriver):
         self.start_count = node.start_count
         self.is_running = self.is_active = True  # it is not active while it is paused
         self.cause: Any = None  # for a tracer: the event that frames are sent in response to
+        self.trailer_peers: set[int] = set()  # of the frames that are being sent
         environment = node.environment
         self._scenario = scenario = environment.scenario
         self._scheduler = environment.scheduler
@@ -280,6 +281,9 @@ class Process(PeerDriver):
             raise ViolationError("driver_contract", f"peer {self.index} sends to itself")
         for listener in self._hooks.on_send:
             listener(self, peer, messages)
+
+    def _schedule_trailers(self, peers: set[int]) -> None:
+        self.trailer_peers = peers
 
     def _connect_peer(self, peer: int) -> None:
         for listener in self._hooks.on_connect:

@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from tallynet.protocol.messages.frames import TRAILER_FRAME
 from tallynet.protocol.messages.frames_in_transit import FramesInTransit
 from tallynet.runtime.framing import LENGTH_BYTES, MAX_CHUNK_BYTES, MAX_RECORD_BYTES
 from tallynet.runtime.limits import TransportLimits, count_evictable_links
@@ -33,7 +34,9 @@ SYN_TIMEOUT_SECONDS = 1.0
 # (IP bytes, packets) that each side sends in the TCP and Noise handshakes, which take 2 round trips
 INITIATOR_HANDSHAKE = (419, 5)
 RESPONDER_HANDSHAKE = (300, 4)
-HANDSHAKE, RETRANSMISSION = "(handshake)", "(retransmission)"  # listed like message types
+TRAILER_BYTES = HEADER_BYTES + RECORD_OVERHEAD_BYTES + len(TRAILER_FRAME)
+# They are listed like message types.
+HANDSHAKE, RETRANSMISSION, TRAILER = "(handshake)", "(retransmission)", "(trailer)"
 
 # By message type and one of `TRAFFIC_COLUMNS`. TCP acknowledgements count for the type that they
 # acknowledge.
@@ -239,11 +242,15 @@ class Transport:
         delay = link.delay + remote.link.delay
         if packet_count > 1:
             departure_time = self._apply_slow_start(socket, payload_bytes, departure_time)
+        if frame.has_trailer:
+            self._send_lost_packet(TRAILER, TRAILER_BYTES)
+            remote._send_lost_packet(TRAILER, HEADER_BYTES)
         if self._is_any_lost(packet_count):
             # Later packets reveal a loss within a round trip; the last one needs the timeout.
             self._send_lost_packet(RETRANSMISSION, byte_count // packet_count)
             is_last = self._network.random.random() * packet_count < 1
-            departure_time += 2 * delay + is_last * MIN_RETRANSMISSION_SECONDS
+            timeout = delay if frame.has_trailer else MIN_RETRANSMISSION_SECONDS  # as measured
+            departure_time += 2 * delay + is_last * timeout
         self._schedule_checks(socket, frame, departure_time)
         socket.arrival_time = self._network.compute_arrival_time(
             frame, departure_time + delay, socket.arrival_time

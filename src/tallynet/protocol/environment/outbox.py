@@ -12,6 +12,13 @@ class Outbox(Protocol):
     def send_message(self, peer: int, message: Message) -> None:
         """`peer` may be this peer, which then handles `message` after the current event."""
 
+    def send_trailer(self, peer: int) -> None:
+        """Follow this event's messages to `peer`, for which a round waits, with an empty frame.
+
+        TCP repeats a lost last segment after a round trip and 200 ms. The acknowledgement of a
+        later segment reveals the loss at once. It costs two packets, of 123 bytes together.
+        """
+
     def open_connection(self, peer: int) -> None:
         """Announce that `peer` will be needed soon."""
 
@@ -30,6 +37,7 @@ class PeerOutbox:
         self._local_messages: deque[Message] = deque()
         self._messages: list[tuple[int, Message]] = []
         self._connections: list[int] = []
+        self._trailers: set[int] = set()
         self._has_progress = False
 
     @property
@@ -43,6 +51,10 @@ class PeerOutbox:
             self._local_messages.append(message)
         else:
             self._messages.append((peer, message))
+
+    def send_trailer(self, peer: int) -> None:
+        if peer != self._own_index:
+            self._trailers.add(peer)
 
     def open_connection(self, peer: int) -> None:
         if peer != self._own_index:
@@ -58,6 +70,9 @@ class PeerOutbox:
         return self._local_messages.popleft() if self._local_messages else None
 
     def take_effects(self, batch: WriteBatch | None, deadline: float) -> Effects:
-        effects = Effects(self._messages, self._connections, batch, deadline, self._has_progress)
+        effects = Effects(
+            self._messages, self._connections, batch, deadline, self._has_progress, self._trailers
+        )
         self._messages, self._connections, self._has_progress = [], [], False
+        self._trailers = set()
         return effects

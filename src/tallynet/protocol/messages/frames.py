@@ -24,6 +24,7 @@ from tallynet.protocol.records.serialization import BoundedDecoder, encode_value
 
 WIRE_VERSION = 7
 LARGE_FRAME_BYTES = 3_000
+TRAILER_FRAME = encode_value([])  # see `Outbox.send_trailer`
 
 _MODULES = (
     blobs,
