@@ -11,7 +11,7 @@ import pytest
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning import Task, TrainingLoop, training_loop
+from tallynet.learning import Task, TrainingLoop, round_client
 from tallynet.learning.bridge import Architecture, Bridge
 from tallynet.learning.training_loop import LearnerError
 from tallynet.tally.codec import VectorCodec
@@ -23,7 +23,7 @@ NOT_FINAL = api.NotFinalError(404, "not_final", "")
 
 @pytest.fixture
 def path(tmp_path, monkeypatch):
-    monkeypatch.setattr(training_loop, "RETRY_DELAY_SECONDS", 0)
+    monkeypatch.setattr(round_client, "RETRY_DELAY_SECONDS", 0)
     return tmp_path / "model.npz"
 
 
@@ -176,7 +176,7 @@ def test_rounds_that_a_paused_peer_receives_during_the_vote_are_distilled_at_onc
 def test_default_timeout_follows_phones_that_join_during_a_wait(path, monkeypatch):
     peer, times = InMemoryPeer(), itertools.count(step=3_600)
     clock = SimpleNamespace(monotonic=lambda: next(times), sleep=lambda _: None)
-    monkeypatch.setattr(training_loop, "time", clock)
+    monkeypatch.setattr(round_client, "time", clock)
     peer.errors["get_labels"] = [NOT_FINAL] * 5
 
     def enroll_phones(_):

@@ -12,7 +12,7 @@ from msgspec import structs
 
 from tallynet import client as api
 from tallynet.errors import OperatorError
-from tallynet.learning import Bridge, FeatureLearner, Task, TrainingLoop, training_loop
+from tallynet.learning import Bridge, FeatureLearner, Task, TrainingLoop, round_client
 from tallynet.learning.bridge import Architecture
 from tallynet.learning.checkpoint import CheckpointHeader, save_checkpoint
 from tallynet.learning.training_loop import LearnerError
@@ -117,7 +117,7 @@ class MergingLearner(RecordingLearner):
 
 @pytest.fixture
 def checkpoint_path(tmp_path, monkeypatch):
-    monkeypatch.setattr(training_loop, "RETRY_DELAY_SECONDS", 0)
+    monkeypatch.setattr(round_client, "RETRY_DELAY_SECONDS", 0)
     return tmp_path / "model.npz"
 
 
@@ -303,7 +303,7 @@ def test_default_timeout_outlasts_a_round_of_hours(
     peer, times = InMemoryPeer(**status_changes), itertools.count(step=3_600)
     peer.errors["get_labels"] = [api.NotFinalError(404, "not_final", "")] * 200
     clock = SimpleNamespace(monotonic=lambda: next(times), sleep=lambda _: None)
-    monkeypatch.setattr(training_loop, "time", clock)
+    monkeypatch.setattr(round_client, "time", clock)
     learner = RecordingLearner()
     loop = TrainingLoop(learner, TASK, peer, checkpoint_path, timeout_seconds=timeout_seconds)
     with pytest.raises(OperatorError, match=f"no labels after {expected_seconds} s"):
@@ -318,7 +318,7 @@ def test_default_timeout_outlasts_the_sleep_of_a_peer_before_its_first_status(
     client = api.Client.from_peer_directory(tmp_path / f"network/peers/{index:04}")
     times = itertools.count(step=86_400)
     clock = SimpleNamespace(monotonic=lambda: next(times), sleep=lambda _: None)
-    monkeypatch.setattr(training_loop, "time", clock)
+    monkeypatch.setattr(round_client, "time", clock)
     with pytest.raises(OperatorError, match=f"no status after {expected_seconds} s"):
         TrainingLoop(RecordingLearner(), TASK, client, tmp_path / "model.npz")
 

@@ -8,14 +8,11 @@ from msgspec.structs import replace
 
 from tallynet.errors import OperatorError
 from tallynet.learning.checkpoint import CheckpointHeader, restore_checkpoint, save_checkpoint
+from tallynet.learning.checkpoint_store import ChainMismatchError
 from tallynet.learning.learner import Array, Learner, LostRound, RoundLabels, ScheduledLearner
+from tallynet.learning.learner_calls import adapt_learner, wrap_learner_errors
 from tallynet.learning.task import BaseTask
-from tallynet.learning.training_loop import (
-    ChainMismatchError,
-    adapt_learner,
-    check_task,
-    wrap_learner_errors,
-)
+from tallynet.learning.task_check import check_task
 from tallynet.phone.label_archive import LabelArchive
 from tallynet.runtime.directory import read_genesis
 from tallynet.tally.vector import ABSTAIN

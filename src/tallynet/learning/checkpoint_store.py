@@ -1,0 +1,126 @@
+"""Keeps a learner, its checkpoint and the peer's chain of decisions consistent."""
+
+import copy
+import logging
+from pathlib import Path
+
+from tallynet import client as api
+from tallynet.errors import OperatorError
+from tallynet.learning.checkpoint import (
+    CheckpointHeader,
+    apply_state,
+    encode_checkpoint,
+    lock_checkpoint,
+    read_matching_checkpoint,
+)
+from tallynet.learning.file_versions import compute_file_version
+from tallynet.learning.learner import (
+    State,
+    Stateful,
+)
+from tallynet.learning.learner_calls import wrap_learner_errors
+from tallynet.learning.round_client import RoundClient
+from tallynet.runtime.files import replace_file
+
+_logger = logging.getLogger(__name__)
+
+
+class ChainMismatchError(OperatorError):
+    """The checkpoint has distilled a round that the peer's chain of decisions does not have."""
+
+
+class CheckpointStore:
+    """Saves `learner` to a new `path`, or loads it from an existing one."""
+
+    def __init__(self, path: Path, learner: Stateful, rounds: RoundClient) -> None:
+        self.path = path
+        self._learner, self._rounds = learner, rounds
+        # Of the checkpoint whose state the learner has. None during and after a partial update.
+        self._version: bytes | None = None
+        status = rounds.first_status
+        self.header = CheckpointHeader(
+            type(learner).__name__, status.task_digest, status.genesis_digest, 0
+        )
+        if not self.path.exists():
+            with lock_checkpoint(self.path):
+                if not self.path.exists():
+                    self.save_learner(self.header)
+                    return
+        self._resume_learner()
+
+    def save_learner(self, header: CheckpointHeader) -> None:
+        with wrap_learner_errors(self._learner, "get_state", header.round):
+            content = encode_checkpoint(self._learner, header)
+        replace_file(self.path, content)
+        self.header = header
+        self._version = compute_file_version(self.path)
+
+    def synchronize_learner(self) -> None:
+        """Load the checkpoint after a failed rollback, or after another program has changed it."""
+        if self._version is not None and not self.path.exists():
+            self.save_learner(self.header)
+        elif compute_file_version(self.path) != self._version:
+            version, header, state = self._read_checkpoint()
+            self.wait_for_chain(header)
+            self._load_learner(version, header, state)
+
+    def wait_for_chain(self, header: CheckpointHeader) -> None:
+        self._rounds.retry_round_request(header.round, lambda: self.check_chain(header))
+
+    def check_chain(self, header: CheckpointHeader, timeout: float = 0) -> None:
+        """Raise unless the peer's chain has the decision that `header` names."""
+        if header.round > 0:
+            record = self._rounds.request_final_record(header.round, timeout)
+            if header.decision_hash not in (None, record.decision_hash):
+                raise self._describe_mismatch(header, "has another decision on this peer")
+
+    def roll_back_learner(self) -> None:
+        try:
+            self._load_learner(*self._read_checkpoint())
+        except Exception as error:
+            _logger.warning("the rollback failed, and the next call repeats it: %s", error)
+
+    def mark_learner_modified(self) -> None:
+        self._version = None
+
+    def _read_checkpoint(self) -> tuple[bytes, CheckpointHeader, State]:
+        path, status = self.path, self._rounds.first_status
+        version = compute_file_version(path)
+        header, state = read_matching_checkpoint(path, self._learner, status.task_digest)
+        if header.network_digest != status.genesis_digest:
+            raise OperatorError(
+                f"checkpoint {path} belongs to network {header.network_digest}; "
+                f"the peer belongs to {status.genesis_digest}"
+            )
+        return version, header, state
+
+    def _load_learner(self, version: bytes, header: CheckpointHeader, state: State) -> None:
+        self._version = None
+        apply_state(self.path, self._learner, state)
+        self.header, self._version = header, version
+
+    def _resume_learner(self) -> None:
+        """A refused checkpoint leaves the learner as it was."""
+        version, header, state = self._read_checkpoint()
+
+        def check_history() -> None:
+            try:
+                # After a restart of all peers, the last round may take a moment to be final again.
+                self.check_chain(header, self._rounds.get_request_timeout())
+            except (api.NotFinalError, api.RoundNotOpenError) as error:
+                raise self._describe_mismatch(header, "is not final on this peer") from error
+
+        self._rounds.retry_round_request(header.round, check_history)
+        with wrap_learner_errors(self._learner, "get_state", 0):
+            initial_state = copy.deepcopy(dict(self._learner.get_state()))
+        try:
+            self._load_learner(version, header, state)
+        except OperatorError:
+            self._learner.set_state(initial_state)
+            raise
+
+    def _describe_mismatch(self, header: CheckpointHeader, reason: str) -> ChainMismatchError:
+        return ChainMismatchError(
+            f"round {header.round} of checkpoint {self.path} {reason}; if the network "
+            "was restored or started again, train a new learner with a new checkpoint"
+        )

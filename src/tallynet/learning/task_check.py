@@ -1,0 +1,36 @@
+"""Whether a network was created for a task."""
+
+import logging
+
+from tallynet import client as api
+from tallynet.errors import OperatorError
+from tallynet.learning.task import BaseTask
+from tallynet.protocol.genesis import Settings
+
+_logger = logging.getLogger(__name__)
+
+
+def check_task(task: BaseTask, status: api.PeerStatus | Settings) -> None:
+    settings = task.create_settings()
+    names = ("probe_count", "class_count", "averaged_probe_count")
+    has_equal_sizes = all(getattr(status, name) == getattr(settings, name) for name in names)
+    if not (has_equal_sizes and task.has_digest(status.task_digest)):
+        raise OperatorError(
+            f"the peer's network has another task ({status.probe_count} probes, "
+            f"{status.averaged_probe_count} of them averaged, {status.class_count} classes, "
+            f"task digest {status.task_digest or 'unset'}); "
+            f"this task needs a network created with {task.format_init_options()}"
+        )
+    if status.minimum_label_votes < task.minimum_label_votes:
+        if task.requires_minimum_label_votes:
+            raise OperatorError(
+                f"the network's minimum label votes is {status.minimum_label_votes}, and the "
+                f"task's is {task.minimum_label_votes}, so its votes would spell private words; "
+                f"this task needs a network created with {task.format_init_options()}"
+            )
+        _logger.warning(
+            "the network's minimum label votes is %d, and the task's is %d: "
+            "a label can publish what fewer peers voted",
+            status.minimum_label_votes,
+            task.minimum_label_votes,
+        )
