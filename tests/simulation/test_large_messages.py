@@ -9,6 +9,7 @@ from tallynet.protocol.messages.dispersal import StoreFragments
 from tallynet.protocol.messages.frames import encode_messages
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.tallying import TaskResult
+from tallynet.protocol.placement.task_graph import TaskKind
 from tallynet.protocol.services.dispersal import disperser
 from tallynet.protocol.services.membership import requested_batches
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
@@ -84,13 +85,14 @@ def test_parallel_reads_count_each_slice_once(monkeypatch):
     for _ in round_numbers:
         run_round(simulation, range(PEER_COUNT))
     simulation.scheduler.advance_time(TIMEOUT_SECONDS)  # the servers unload their counts
-    handle_count = TaskRunner._handle_count
+    finish_job = TaskRunner._finish_job
 
-    def record_count(runner, job):
-        counts[runner._index, runner._epoch.height, job.task] += 1
-        handle_count(runner, job)
+    def record_count(runner, job, output):
+        if job.kind is TaskKind.COUNT:
+            counts[runner._index, runner._epoch.height, job.task] += 1
+        finish_job(runner, job, output)
 
-    monkeypatch.setattr(TaskRunner, "_handle_count", record_count)
+    monkeypatch.setattr(TaskRunner, "_finish_job", record_count)
     for round_number in round_numbers:
         simulation.clients[0].read_tally(round_number, range(PROBE_COUNT))
     simulation.wait_for_answers(TIMEOUT_SECONDS)

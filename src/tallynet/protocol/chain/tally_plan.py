@@ -74,6 +74,10 @@ class TallyPlan:
             return kind in CELL_KINDS
         return self.needs_fold if kind in FOLD_KINDS else not self._is_open_fold
 
+    def get_owner(self, task: Task) -> int:
+        """Return the peer that runs `task` if nothing fails."""
+        return next(self.iterate_executors(task))
+
     def iterate_executors(self, task: Task) -> Iterator[int]:
         """Once the height is decided, current peers succeed those that are gone."""
         epoch, graph, layout = self.epoch, self.graph, self._history.epoch.layout

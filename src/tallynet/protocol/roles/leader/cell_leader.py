@@ -37,24 +37,21 @@ from tallynet.protocol.placement.margins import count_required_holders
 from tallynet.protocol.records.cell_log import (
     Admissions,
     CellEntry,
-    CellState,
     VoteId,
     compute_closed_set_checksum,
 )
-from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
+from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
+from tallynet.protocol.roles.leader.progress_announcer import ProgressAnnouncer
+from tallynet.protocol.roles.leader.report_sender import ReportSender
 from tallynet.protocol.roles.leader.voter_presence import VoterPresence
-from tallynet.protocol.services.routing.blocked_proposers import (
-    MAX_BACKUP_PROPOSER_COUNT,
-    BlockedProposers,
-)
 from tallynet.protocol.services.routing.router import Router
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 from tallynet.protocol.services.voter_leases import VoterLeases
@@ -79,7 +76,6 @@ class CellLeader:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
-        self._settings = environment.identity.settings
         self._timing = environment.identity.timing
         self._detector = detector
         self._epoch = epoch = store.epoch
@@ -101,25 +97,18 @@ class CellLeader:
             environment, detector, cell.iterate_leaders(epoch.height)
         )
         self._requests = RoleRequests(environment, detector)
-        self._retries = detector.create_retries()
+        self._closing = ClosingPolicy(environment, self._tracker, self._presence)
+        self._progress = ProgressAnnouncer(environment, detector, cell)
+        self._reports = ReportSender(
+            environment, detector, router, len(self._presence.acceptors), has_proposal
+        )
         self._uplinks: Uplinks = {}
         self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
-        self._blocked_proposers = BlockedProposers(environment)
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
-        self._stage = ClosingStage.OPEN
-        self._drain_deadline = math.inf  # of a checkpoint
-        self._timely_voters: set[int] = set()  # they have voted before the straggler timeout
-        self._upload_deadline = -math.inf  # for their votes
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
         self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
-        self._announced_progress: CellView | None = None
-        self._announce_time = -math.inf  # the earliest for the next announcement
-        self._report_time = self._clock.now  # of the last change
-        self._last_report: CellReport | None = None
-        self._report_recipient: int | None = None
-        self._last_progress: CellView | None = None
 
     @property
     def _is_voting(self) -> bool:
@@ -148,8 +137,8 @@ class CellLeader:
         if request.vote_id is None:
             self._take_role()
             # The view that `quorum_time` corrects would cause the same request again.
-            if self._last_progress is not None and request.quorum_time is None:
-                self._outbox.send_message(sender, self._last_progress)
+            if request.quorum_time is None:
+                self._progress.send_progress(sender)
             return
         if sender not in self._cell.voters:
             raise RemoteProtocolError(f"peer {sender} is no voter of cell {self._cell.index}")
@@ -169,8 +158,8 @@ class CellLeader:
         admissions, is_closed = self._get_committed()
         if is_closed or sender in admissions:
             self._send_admission(sender, admissions.get(sender))
-        if self._last_progress is not None and is_repeated:
-            self._outbox.send_message(sender, self._last_progress)
+        if is_repeated:
+            self._progress.send_progress(sender)
         self._propose_entry()
         if self.is_leading and not self._find_unannounced_voters() - self._detector.suspected:
             self._send_report()
@@ -207,28 +196,20 @@ class CellLeader:
         self._tracker.withdraw_announcements(sender, request.is_own)
 
     def handle_blocked_proposer(self, proposer: int) -> None:
-        self._blocked_proposers.add_proposer(proposer)
+        self._reports.blocked_proposers.add_proposer(proposer)
 
     def handle_close_request(self, sender: int, request: CloseRequest) -> None:
-        if request.stage > self._stage:
-            self._stage = request.stage
-            if self._stage is ClosingStage.CHECKPOINT:
-                self._drain_deadline = self._clock.now + self._timing.batch_interval_seconds
-                self._clock.schedule_check(self._clock.now)
-            elif self._stage is ClosingStage.FORCED:
-                self._timely_voters = {*self._tracker.announced}
-                self._upload_deadline = self._clock.now + self._timing.failover_timeout_seconds
+        self._closing.advance_stage(request.stage)
         if not self.is_leading:
-            self._last_report = None
+            self._reports.last_report = None
         if not request.is_answer:  # or a backup's own reports would keep it leading
             self._take_role()
         self._voting_time = min(self._voting_time, self._clock.now)
-        if self.is_leading and sender != self._report_recipient:
+        if self.is_leading and sender != self._reports.recipient:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
         self._propose_entry()
-        is_sealed = self._stage in (ClosingStage.DRAINING, ClosingStage.FORCED)
-        status = RoundStatus(is_sealed, request.progress, self._is_blocked)
-        self._last_progress = CellView(self._epoch.height, status=status)
+        status = RoundStatus(self._closing.is_sealed, request.progress, self._is_blocked)
+        self._progress.view = CellView(self._epoch.height, status=status)
         self._announce_progress()
 
     def check_timeouts(self) -> None:
@@ -332,17 +313,8 @@ class CellLeader:
             self._take_role()
 
     def _announce_progress(self) -> None:
-        """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
-        report = self._last_progress
-        now, timing = self._clock.now, self._timing
-        is_due = self.is_leading and self._is_stalled and now >= self._announce_time
-        if is_due and report and report != self._announced_progress:
-            delay = timing.compute_ping_interval(now - self._voting_time)
-            delay += self._detector.delays.own_overload_seconds
-            self._announce_time = now + delay - timing.ping_interval_seconds
-            self._announced_progress = report
-            for voter in self._cell.voters - self._detector.suspected:
-                self._outbox.send_message(voter, report)
+        if self.is_leading and self._is_stalled:
+            self._progress.announce_progress(self._voting_time)
 
     def _list_pending_voters(self) -> list[int]:
         return self._tracker.list_pending_voters(
@@ -386,29 +358,16 @@ class CellLeader:
         durable = self._tracker.durable.items()
         batch = dict(sorted(vote for vote in durable if vote[0] not in proposed.admissions))
         is_complete = len(proposed.admissions) + len(batch) == self._unlisted_count
-        is_drained = not self._list_pending_voters()
-        is_close = is_complete or self._should_close(proposed, batch, is_drained)
-        if is_close or (batch and (is_due or is_drained)):
+        pending = self._list_pending_voters()
+        missing = self._unlisted - proposed.voters - PeerSet.from_indices(batch)
+        is_close = is_complete or self._closing.should_close(missing, pending, self._voting_time)
+        if is_close or (batch and (is_due or not pending)):
             if is_close and not is_complete:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
             required_count = count_required_holders(self._epoch.layout, self._cell)
             lacking_holders = self._tracker.find_lacking_holders(batch, required_count)
             entry = CellEntry(batch, is_close, lacking_holders)
             self._log.append_entry(entry, self._tracker.find_unreported_votes(batch))
-
-    def _should_close(self, proposed: CellState, batch: Admissions, is_drained: bool) -> bool:
-        if self._stage is ClosingStage.OPEN:
-            return False
-        if self._clock.now < self._upload_deadline and self._timely_voters.intersection(
-            self._list_pending_voters()
-        ):
-            return False
-        if self._stage is ClosingStage.DRAINING:
-            missing = self._unlisted - proposed.voters - PeerSet.from_indices(batch)
-            if not is_drained or self._presence.is_vote_expected(missing, self._voting_time):
-                return False
-        is_draining = self._stage is ClosingStage.CHECKPOINT and not is_drained
-        return not is_draining or self._clock.check_deadline(self._drain_deadline)
 
     def _handle_commit(self, added: Admissions) -> None:
         self._tracker.record_commit(added)
@@ -417,40 +376,23 @@ class CellLeader:
         self._send_report()
         for voter, vote_id in self._phones.report_admissions(added).items():
             self._send_admission(voter, vote_id)
-            if self._last_progress is not None:
-                self._outbox.send_message(voter, self._last_progress)
+            self._progress.send_progress(voter)
 
     def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
         admission = Admission(self._epoch.height, vote_id, not self._requests.is_first_reachable)
         self._outbox.send_message(voter, admission)
 
     def _send_report(self) -> None:
-        """Report to the proposer and, past each blocked one, to a backup.
+        """An outbound-only peer reports only that it is blocked, and the end of that.
 
-        An outbound-only peer reports only that it is blocked, and the end of that. Holders ignore
-        its ballots, so its other reports would deny that the cell's leader is blocked.
+        Holders ignore its ballots, so its other reports would deny that the leader is blocked.
         """
-        was_blocked = self._last_report is not None and self._last_report.blocked_cells
-        if not (self._epoch.is_server(self._index) or self._is_blocked or was_blocked):
-            self._report_recipient = None  # so that it answers every `CloseRequest`
-            return
-        report = self._build_report()
-        is_changed, self._last_report = report != self._last_report, report
-        if is_changed:
-            self._report_time = self._clock.now
-        # The round waits for the proposer from the last vote until its proposal arrives.
-        is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
-        wait_start = self._report_time if is_awaited else None
-        blocked = self._list_blocked_proposers(report.unreachable)
-        for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
-            report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
-            recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
-            if rank == 0:
-                self._report_recipient = recipient
-            if recipient is not None and (
-                self._retries.should_transmit(rank, recipient) or is_changed
-            ):
-                self._router.send_report(recipient, report)
+        reports = self._reports
+        was_blocked = reports.last_report is not None and reports.last_report.blocked_cells
+        if self._epoch.is_server(self._index) or self._is_blocked or was_blocked:
+            reports.send_report(self._build_report())
+        else:
+            reports.recipient = None
 
     def _build_report(self) -> CellReport:
         height = self._epoch.height
@@ -478,11 +420,5 @@ class CellLeader:
             uplinks=dict(self._uplinks) if is_closed else {},
             blocked_voters=submitted,
             quorum_time=self._get_quorum_time(),
-            is_checkpoint=self._stage is ClosingStage.CHECKPOINT,
+            is_checkpoint=self._closing.stage is ClosingStage.CHECKPOINT,
         )
-
-    def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
-        """Return the proposers that find no quorum, oldest first, if this cell sees one."""
-        count, proposers = len(self._presence.acceptors), self._blocked_proposers.list_proposers()
-        quorum = compute_share(count, self._settings.quorum_percent)
-        return proposers if count - len(unreachable) >= quorum else []

@@ -1,0 +1,35 @@
+"""Passes the proposer's description of the round on to the voters of a cell."""
+
+import math
+
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.dispersal import CellView
+from tallynet.protocol.placement.layout import Cell
+
+
+class ProgressAnnouncer:
+    def __init__(self, environment: Environment, detector: FailureDetector, cell: Cell) -> None:
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._cell = cell
+        self.view: CellView | None = None  # with the latest status
+        self._announced_view: CellView | None = None
+        self._announce_time = -math.inf  # the earliest for the next announcement
+
+    def send_progress(self, voter: int) -> None:
+        if self.view is not None:
+            self._outbox.send_message(voter, self.view)
+
+    def announce_progress(self, voting_time: float) -> None:
+        """Tell every voter why the round is delayed. Until then, admissions carry the progress."""
+        now, timing = self._clock.now, self._timing
+        if now >= self._announce_time and self.view and self.view != self._announced_view:
+            delay = timing.compute_ping_interval(now - voting_time)
+            delay += self._detector.delays.own_overload_seconds
+            self._announce_time = now + delay - timing.ping_interval_seconds
+            self._announced_view = self.view
+            for voter in self._cell.voters - self._detector.suspected:
+                self.send_progress(voter)

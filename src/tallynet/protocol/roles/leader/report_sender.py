@@ -1,0 +1,62 @@
+"""Sends a cell's report to the proposer and, past each blocked one, to a backup."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.messages.reports import CellReport
+from tallynet.protocol.records.registry import compute_share
+from tallynet.protocol.services.routing.blocked_proposers import (
+    MAX_BACKUP_PROPOSER_COUNT,
+    BlockedProposers,
+)
+from tallynet.protocol.services.routing.router import Router
+
+
+class ReportSender:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        router: Router,
+        acceptor_count: int,
+        has_proposal: Callable[[], bool],
+    ) -> None:
+        """`acceptor_count` is that of the cell."""
+        self._clock = environment.clock
+        self._router = router
+        self._has_proposal = has_proposal
+        quorum = compute_share(acceptor_count, environment.identity.settings.quorum_percent)
+        self._max_unreachable_count = acceptor_count - quorum
+        self._retries = detector.create_retries()
+        self.blocked_proposers = BlockedProposers(environment)
+        self.last_report: CellReport | None = None
+        self.recipient: int | None = None  # of the last report; any other peer must request one
+        self._report_time = self._clock.now  # of the last change
+
+    def send_report(self, report: CellReport) -> None:
+        """Send `report` at once if it has changed, and otherwise when a retry is due."""
+        is_changed, self.last_report = report != self.last_report, report
+        if is_changed:
+            self._report_time = self._clock.now
+        # The round waits for the proposer from the last vote until its proposal arrives.
+        is_awaited = report.is_voting and not (report.waiting_cells or self._has_proposal())
+        wait_start = self._report_time if is_awaited else None
+        blocked = self._list_blocked_proposers(report.unreachable)
+        for rank in range(1 + min(len(blocked), MAX_BACKUP_PROPOSER_COUNT)):
+            report = replace(report, skipped=PeerSet.from_indices(blocked[:rank]))
+            recipient = self._router.select_server(1, report.cells, report.skipped, wait_start)
+            if rank == 0:
+                self.recipient = recipient
+            if recipient is not None and (
+                self._retries.should_transmit(rank, recipient) or is_changed
+            ):
+                self._router.send_report(recipient, report)
+
+    def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
+        """Return the proposers that find no quorum, oldest first, if this cell sees one."""
+        proposers = self.blocked_proposers.list_proposers()
+        return proposers if len(unreachable) <= self._max_unreachable_count else []

@@ -1,0 +1,101 @@
+"""Runs the COUNT tasks, whose inputs are a cell's closed set and one slice of each of its votes."""
+
+from collections.abc import Callable
+from functools import partial
+
+from tallynet.protocol.chain.tally_plan import TallyPlan
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
+from tallynet.protocol.services.tallying.height_counts import HeightCounts
+from tallynet.protocol.services.tallying.reconstruction import FragmentReconstruction
+from tallynet.protocol.services.tallying.slice_counter import SliceCounter
+from tallynet.protocol.services.tallying.task_jobs import Job
+from tallynet.protocol.services.tallying.task_output import Output
+from tallynet.protocol.services.tallying.task_requests import InputRequester
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+
+class CountTasks:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        plan: TallyPlan,
+        store: VoteStore,
+        counts: HeightCounts,
+        reconstruction: FragmentReconstruction,
+        requester: InputRequester,
+        on_output: Callable[[Job, Output], None],
+    ) -> None:
+        self._clock = environment.clock
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._cells = store.epoch.layout.cells
+        self._batch = plan.batch if plan.batch is not None and plan.batch.is_recovered else None
+        self._store = store
+        self._counts = counts
+        self._reconstruction = reconstruction
+        self._requester = requester
+        self._on_output = on_output
+        self.counters: dict[Job, SliceCounter] = {}  # of the unfinished jobs
+
+    def add_job(self, job: Job) -> None:
+        assert job.task is not None
+        cell = self._cells[job.task.group]
+        checksum = None if self._batch is None else self._batch.checksum
+        self.counters[job] = self._counts.get_counter(cell, job.task.part, checksum)
+        self._count_closed_set(job)
+
+    def count_backlogs(self) -> None:
+        for counter in list(self.counters.values()):
+            counter.count_backlog()
+
+    def handle_closed_set(self) -> None:
+        for job in list(self.counters):
+            self._count_closed_set(job)
+
+    def request_votes(self, job: Job) -> None:
+        """Fetch the closed set and the slices that the unfinished `job` lacks."""
+        assert job.task is not None
+        cell, counter = self._cells[job.task.group], self.counters[job]
+        if not job.is_started:
+            self._store.fetch_closed_set(cell)
+            self._requester.refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
+        for voter, vote_id in list(counter.missing_votes):
+            silent_sources = self._reconstruction.request_fragment(
+                voter, vote_id, job.task.part, job.unreachable
+            )
+            self._requester.refuse_if_inconclusive(job, silent_sources)
+
+    def _count_closed_set(self, job: Job) -> None:
+        """Start `job`, if its closed set is here."""
+        assert job.task is not None
+        if job.is_started or (closed_set := self._get_closed_set(job.task.group)) is None:
+            return
+        job.is_started = True
+        # A vote is admitted before its last fragments arrive, so those get some time.
+        delay = self._timing.pull_delay_seconds
+        if self._store.allows_hedges:
+            delay = self._detector.hedge_timeout_seconds
+        job.demand_start = min(job.demand_start, self._clock.now + delay)
+        job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
+        self._clock.schedule_check(job.demand_start)
+        self.counters[job].count_closed_set(closed_set, partial(self._handle_count, job))
+
+    def _get_closed_set(self, cell_index: int) -> Admissions | None:
+        if self._batch is None:
+            return self._store.get_closed_set(cell_index)
+        voters, vote_ids = self._cells[cell_index].voters, self._batch.vote_ids
+        return {voter: vote_id for voter, vote_id in vote_ids.items() if voter in voters}
+
+    def _handle_count(self, job: Job) -> None:
+        counter = self.counters[job]
+        if counter.tally is None:  # a slice is corrupt, and is restored like a lost one
+            job.demand_start = min(job.demand_start, self._clock.now)
+            self._clock.schedule_check(self._clock.now)
+            return
+        del self.counters[job]
+        assert counter.closed_set is not None
+        checksum = compute_closed_set_checksum(counter.closed_set)
+        self._on_output(job, Output(counter.tally.voter_count, checksum, counter.tally))

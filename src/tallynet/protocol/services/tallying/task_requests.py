@@ -1,0 +1,137 @@
+"""Requests the missing inputs of a demanded job, each from its first reachable executor.
+
+An executor that cannot reach the sources of an input, although others may, *refuses* the task, and
+its consumer turns to the next executor. A proven loss is passed up to the reader instead, while the
+tasks go on.
+"""
+
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
+from tallynet.protocol.chain.tally_plan import TallyPlan
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.refusals import Refusals
+from tallynet.protocol.messages.tallying import TaskRefusal, TaskRequest
+from tallynet.protocol.placement.task_graph import Edge, TaskKind
+from tallynet.protocol.services.tallying.task_jobs import Job, JobTable
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+
+
+class InputRequester:
+    def __init__(
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        plan: TallyPlan,
+        store: VoteStore,
+        table: JobTable,
+    ) -> None:
+        self._environment = environment
+        self._clock = environment.clock
+        self._outbox = environment.outbox
+        self._index = environment.identity.index
+        self._timing = environment.identity.timing
+        self._detector = detector
+        self._epoch = store.epoch
+        self._plan = plan
+        self._graph = plan.graph
+        self._store = store
+        self._table = table
+
+    def request_input(self, job: Job, edge: Edge) -> None:
+        key = (edge, self._store.current_height)  # a decision can change the candidates
+        executor: int | None
+        if job.kind is TaskKind.STORE:  # a complete tally needs a permission to travel
+            executor = self._index
+        elif job.is_substitute_allowed:
+            refusers = job.refusals[edge].peers if edge in job.refusals else NO_PEERS
+            candidates = self._plan.iterate_executors(edge.task)
+            current = job.executors.get(key)
+            executor = self._store.select_source(
+                (peer for peer in candidates if peer not in refusers),
+                None if current is None or current in refusers else current,
+                job.demand_start,
+                job.unreachable,
+            )
+            if executor is None:
+                self._handle_exhausted_executors(job, edge, refusers)
+                return
+            job.executors[key] = executor
+        else:
+            executor = self._plan.get_owner(edge.task)
+            if (substitute := job.executors.pop(key, executor)) != executor:
+                self.send_request(job, edge, substitute)  # it stops
+        if self._detector.watch_peer(executor):
+            self.send_request(job, edge, executor)
+
+    def send_request(self, job: Job, edge: Edge, executor: int, lacks_base: bool = False) -> None:
+        height, unreachable, buffers = self._epoch.height, job.unreachable, self._table.buffers
+        if self._graph.get_kind(edge.task) is TaskKind.COUNT:
+            unreachable &= self._epoch.layout.cells[edge.task.group].voters
+        row_offset = buffers[edge].row_count if edge in buffers else 0
+        # A changed request is sent at once.
+        key = (edge, unreachable, job.is_substitute_allowed, row_offset, lacks_base)
+        if job.retries.should_transmit(key, executor):
+            request = TaskRequest(
+                self._store.current_height,
+                height,
+                edge,
+                unreachable,
+                job.job_id,
+                job.is_substitute_allowed,
+                job.permission,
+                row_offset,
+                self._plan.batch_checksum,
+                lacks_base,
+            )
+            self._outbox.send_message(executor, request)
+
+    def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
+        for job in self._table.waiting_jobs.get(refusal.edge, []):
+            if refusal.is_lost:
+                job.loss_expiries[refusal.edge] = (
+                    self._clock.now + self._timing.demand_lease_seconds
+                )
+            elif job.kind is TaskKind.STORE:  # it has no other source
+                self.send_refusals(job, is_lost=False)
+            else:
+                job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
+            self._clock.schedule_check(self._clock.now)
+
+    def has_lost_input(self, job: Job) -> bool:
+        return any(
+            self._clock.now < expiry and edge in job.inputs and job.inputs[edge] is None
+            for edge, expiry in job.loss_expiries.items()
+        )
+
+    def refuse_if_inconclusive(self, job: Job, silent_sources: PeerSet | None) -> None:
+        """The job goes on until its demand expires, and its consumers still get the output."""
+        # A suspicion from before the demand may be stale.
+        deadline = job.demand_start + self._timing.ping_timeout_seconds
+        if (
+            job.is_substitute_allowed
+            and self._store.is_search_inconclusive(silent_sources, job.unreachable)
+            and self._clock.check_deadline(deadline)
+        ):
+            self.send_refusals(job, is_lost=False)
+
+    def send_refusals(self, job: Job, is_lost: bool) -> None:
+        for peer, edge in job.subscribers:
+            if job.retries.should_transmit((TaskRefusal, peer, edge, is_lost), peer):
+                self._outbox.count_mark(Mark.TASK_REFUSED)
+                heights = (self._store.current_height, self._epoch.height)
+                refusal = TaskRefusal(*heights, edge, is_lost, self._plan.batch_checksum)
+                self._outbox.send_message(peer, refusal)
+
+    def _handle_exhausted_executors(self, job: Job, edge: Edge, refusers: PeerSet) -> None:
+        """A refusal is not passed on: each task above would try all of its executors in turn."""
+        executors = PeerSet.from_indices(self._plan.iterate_executors(edge.task))
+        is_stored = self._graph.get_kind(edge.task) is TaskKind.STORE
+        task = self._graph.find_source(edge.task) if is_stored else edge.task
+        if self._graph.get_kind(task) is TaskKind.COUNT and not refusers:
+            self._store.report_loss(self._epoch.layout.cells[task.group], executors)
+            self._store.request_successors(executors)
+        job.silent_sources = executors - refusers
+        self.refuse_if_inconclusive(job, job.silent_sources)
+        if refusers:
+            job.refusals[edge].handle_exhaustion()
