@@ -131,6 +131,7 @@ class Attempt:
             detector,
             epoch,
             cell,
+            height_state.codec,
             self._disperser,
             bases,
             lambda: self.holder.is_voting_ending,

@@ -1,4 +1,4 @@
-"""A vector as its changes from a similar one: labels of consecutive rounds, or a peer's votes.
+"""A vector as its changes from a similar one: the labels of consecutive rounds.
 
 The body is two raw DEFLATE streams:
 

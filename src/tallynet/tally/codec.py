@@ -75,6 +75,11 @@ class VectorCodec:
         labels = np.zeros(0, np.int32) if self.reference is None else self.reference
         return ClassRanking(labels, self.class_count)
 
+    @property
+    def packed_size(self) -> int:
+        """The bytes of an incompressible vector."""
+        return self._get_packed_size(self.probe_count)
+
     def get_reference_labels(self, start: int, stop: int) -> Vector:
         """Return the reference labels of a range, which are all ABSTAIN without a reference."""
         if not 0 <= start <= stop <= self.probe_count:

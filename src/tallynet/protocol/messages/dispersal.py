@@ -64,9 +64,13 @@ class Upload(AttemptMessage, tag=13):
     """The sender's vote, for the receiver to disperse."""
 
     vote_id: NewVoteId
-    slices: list[bytes]
-    # With it, `slices` is a single one, coded against that earlier upload of the sender.
+    slices: list[bytes]  # those of the cell, or a single one
+    # With it, that single one is a revision of that earlier vote of the sender.
     base_id: NewVoteId | None = None
+
+    @property
+    def byte_count(self) -> int:
+        return sum(map(len, self.slices))
 
 
 class UploadRequest(AttemptMessage, tag=14):

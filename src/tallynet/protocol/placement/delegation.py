@@ -32,6 +32,8 @@ from tallynet.protocol.placement.placement import (
 MAX_BATCHED_SLICE_BYTES = 1_000
 # The budget for second copies of slices. Larger votes keep the links busy without them.
 MAX_REPLICATED_VOTE_BYTES = 48_000
+# A delegate keeps 4 bytes a probe of each voter's last vote, so their number is limited.
+MAX_BASES_PER_HOLDER = 32
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
 
@@ -56,6 +58,12 @@ def needs_delegate(member: Member, cell: Cell) -> bool:
     """Return whether `member` uploads one copy of its vote, whatever the vote's size."""
     is_holder = member.index in cell.rule.members
     return not is_holder and (has_low_bandwidth(member) or not member.is_dialable)
+
+
+def uses_bases(member: Member, cell: Cell) -> bool:
+    """Return whether a delegate keeps the vote of `member`, so that the next can be a revision."""
+    voter_count = len(cell.holders) + len(cell.other_voters)
+    return has_low_bandwidth(member) or voter_count <= MAX_BASES_PER_HOLDER * len(cell.holders)
 
 
 def is_replicated(slice_bytes: int, slice_count: int) -> bool:

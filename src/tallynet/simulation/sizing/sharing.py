@@ -34,11 +34,13 @@ _Target = tuple[tuple[object, ...], str, _KeyBuilder]
 
 # A real peer runs these on every call. Vectors are never modified, so `id` identifies them.
 _REPEATED_CALLS: tuple[_Target, ...] = (
-    ((labels, upload_bases), "VectorCodec", _build_codec_key),
+    ((labels,), "VectorCodec", _build_codec_key),
     ((VectorCodec,), "encode_slices", _build_vector_key),
     ((VectorCodec,), "encode_labels", _build_vector_key),
     ((VectorCodec,), "decode_slices", lambda codec, slices: (codec, *slices)),
     ((VectorCodec,), "decode_labels", _build_value_key),
+    ((upload_bases,), "encode_revision", lambda codec, vector, base: (codec, id(vector), id(base))),
+    ((upload_bases,), "decode_revision", lambda codec, payload, base: (codec, payload, id(base))),
     ((disperser, reconstruction), "encode_fragments", lambda slices, count: (count, *slices)),
     ((labels, vote_slices, upload_bases), "compute_vector_digest", id),
     ((acceptors,), "decode_proposal", _build_value_key),

@@ -21,6 +21,7 @@ from tallynet.protocol.placement.delegation import (
     is_worth_batching,
     iterate_delegates,
     needs_delegate,
+    uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import (
@@ -30,6 +31,7 @@ from tallynet.protocol.placement.placement import (
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
+from tallynet.tally.codec import VectorCodec
 from tallynet.tally.vector import Vector
 
 # The longest time for which a slow upload keeps its delegate from being suspected, in seconds.
@@ -47,6 +49,7 @@ class Uploader:
         detector: FailureDetector,
         epoch: Epoch,
         cell: Cell,
+        codec: VectorCodec,
         disperser: Disperser,
         bases: UploadBases,
         is_voting_ending: Callable[[], bool],
@@ -59,6 +62,7 @@ class Uploader:
         self._height = epoch.height
         self._member = epoch.registry.members[self._index]
         self._cell = cell
+        self._codec = codec
         self._disperser = disperser
         self._bases = bases
         self._is_voting_ending = is_voting_ending
@@ -109,18 +113,11 @@ class Uploader:
             assert delegate is not None
             self._bases.remove_base((self._index, self._delegate))
         self._delegate = delegate
-        upload = Upload(self._height, vote_id, slices)
-        byte_count, route = sum(map(len, slices)), (self._index, delegate)
-        if delegate != self._index and vector is not None and has_low_bandwidth(self._member):
-            self._bases.check_session(route, self._detector.get_session(delegate))
-            delta = self._bases.encode_upload(route, self._height, vote_id, vector)
-            if delta is not None and len(delta.slices[0]) < byte_count:
-                upload, byte_count = delta, len(delta.slices[0])
-            self._bases.add_base(route, self._height, vote_id, vector)
+        upload = self._encode_upload(delegate, Upload(self._height, vote_id, slices), vector)
         self._outbox.send_message(delegate, upload)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
-        seconds = estimate_upload_seconds(self._member, byte_count)
+        seconds = estimate_upload_seconds(self._member, upload.byte_count)
         ping_delay_seconds = min(seconds * 2 ** min(self._upload_count, 10), MAX_PING_DELAY_SECONDS)
         self._detector.delay_ping(delegate, ping_delay_seconds)
         if delegate != self._full_upload_delegate:  # a repetition must not postpone the timeout
@@ -157,6 +154,16 @@ class Uploader:
             self._bases.remove_base((self._index, sender))
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
+
+    def _encode_upload(self, delegate: int, upload: Upload, vector: Vector | None) -> Upload:
+        if delegate == self._index or vector is None or not uses_bases(self._member, self._cell):
+            return upload
+        self._bases.check_session(
+            route := (self._index, delegate), self._detector.get_session(delegate)
+        )
+        upload = self._bases.encode_upload(route, self._codec, upload, vector)
+        self._bases.add_base(route, self._height, upload.vote_id, vector)
+        return upload
 
     def _exclude_request_gap(self) -> None:
         """A cell without a quorum sends no requests, and that time is no fault of the delegate."""

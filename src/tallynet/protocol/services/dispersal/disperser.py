@@ -30,6 +30,7 @@ from tallynet.protocol.placement.delegation import (
     get_delegates,
     is_replicated,
     is_worth_batching,
+    uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
@@ -196,7 +197,7 @@ class Disperser:
         self.disperse_vote(voter, vote_id, upload.slices)
 
     def _handle_full_upload(self, sender: int, upload: Upload) -> None:
-        if len(upload.slices) != self._cell.slice_count:
+        if len(upload.slices) not in (1, self._cell.slice_count):
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
         slices = upload.slices
         if sender != self._index:
@@ -205,16 +206,17 @@ class Disperser:
                 self._outbox.count_mark(Mark.UPLOAD_REFUSED)
                 return
             member = self._epoch.registry.members[sender]
-            if member.is_intermittent:  # the parity of two encodings of one vector would not match
+            # The parity of an intermittent voter's own encoding might not match another one.
+            if member.is_intermittent or len(slices) != self._cell.slice_count:
                 slices = self._codec.encode_slices(vector, self._cell.slice_count)
-            if has_low_bandwidth(member):
+            if uses_bases(member, self._cell):
                 route = (sender, self._index)
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
         self.disperse_vote(sender, upload.vote_id, slices)
 
     def _handle_delta_upload(self, sender: int, upload: Upload) -> None:
         route, height = (sender, self._index), self._epoch.height
-        if (vector := self._bases.decode_upload(route, upload)) is None:
+        if (vector := self._bases.decode_upload(route, self._codec, upload)) is None:
             self._outbox.send_message(sender, UploadRequest(height))
             return
         self._outbox.count_mark(Mark.DELTA_UPLOAD_DECODED)

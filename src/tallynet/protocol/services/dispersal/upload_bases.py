@@ -1,18 +1,21 @@
-"""Lets a low-bandwidth voter upload only the difference from its previous vote.
+"""Lets a voter upload only the difference from its previous vote.
 
 Fragments must be decodable by any peer, so they are coded against the previous labels. The upload
 goes to one delegate, so it can be coded against the previous vote that this delegate received,
-which is less than half as large. A delegate that lacks that vote asks for the full upload.
+which is a tenth as large. A delegate that lacks that vote asks for the full upload.
 """
 
 import math
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.dispersal import Upload
 from tallynet.protocol.records.cell_log import VoteId, get_vote_id
 from tallynet.tally.codec import VectorCodec
+from tallynet.tally.revision import decode_revision, encode_revision, is_closer_than_labels
 from tallynet.tally.vector import DecodeError, Vector, compute_vector_digest
 
 # A base is another peer's raw vote, so it is erased this long after its round's decision.
@@ -30,12 +33,11 @@ class UploadBases:
 
     def __init__(self, environment: Environment, history: History) -> None:
         self._clock = environment.clock
-        self._settings = environment.identity.settings
         self._history = history
         self._round_number = history.epoch.round_number
         self._expiry = math.inf  # of the bases of final rounds
         self._bases: dict[tuple[int, int], _Base] = {}  # by (voter, delegate)
-        self._session: tuple[tuple[int, int], int] | None = None  # of the last own upload
+        self._sessions: dict[tuple[int, int], int] = {}  # by route of this peer's own votes
 
     def add_base(
         self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
@@ -44,8 +46,8 @@ class UploadBases:
 
     def check_session(self, route: tuple[int, int], session: int) -> None:
         """Drop the base if the connection has failed since: the delegate may have restarted."""
-        if self._session != (route, session):
-            self._session = (route, session)
+        if self._sessions.get(route) != session:
+            self._sessions[route] = session
             self.remove_base(route)
 
     def remove_base(self, route: tuple[int, int]) -> None:
@@ -63,26 +65,33 @@ class UploadBases:
             self._remove_bases_below(epoch.round_height)
 
     def encode_upload(
-        self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
-    ) -> Upload | None:
-        if (base := self._bases.get(route)) is None:
-            return None
-        payload = self._build_codec(base).encode_labels(vector)
-        return Upload(height, vote_id, [payload], base.vote_id)
+        self, route: tuple[int, int], codec: VectorCodec, upload: Upload, vector: Vector
+    ) -> Upload:
+        """Return the shortest form of `upload`, which has the slices of `vector`."""
+        base, byte_count = self._bases.get(route), upload.byte_count
+        if base is not None and is_closer_than_labels(codec, vector, base.vector):
+            payload = encode_revision(codec, vector, base.vector)
+            other = replace(upload, slices=[payload], base_id=base.vote_id)
+        elif codec.reference is not None and 2 * byte_count < codec.packed_size:
+            # Probes of one context are spread over all slices, so one part is much shorter.
+            other = replace(upload, slices=codec.encode_slices(vector, 1))
+        else:
+            return upload
+        return other if other.byte_count < byte_count else upload
 
-    def decode_upload(self, route: tuple[int, int], upload: Upload) -> Vector | None:
+    def decode_upload(
+        self, route: tuple[int, int], codec: VectorCodec, upload: Upload
+    ) -> Vector | None:
         """Return None unless the result has the digest that `upload` names."""
         base = self._bases.get(route)
         if base is None or base.vote_id != upload.base_id or len(upload.slices) != 1:
             return None
         try:
-            vector = self._build_codec(base).decode_labels(upload.slices[0], 0, len(base.vector))
+            vector = decode_revision(codec, upload.slices[0], base.vector)
         except DecodeError:
             return None
         return vector if get_vote_id(compute_vector_digest(vector)) == upload.vote_id else None
 
     def _remove_bases_below(self, height: int) -> None:
         self._bases = {key: base for key, base in self._bases.items() if base.height >= height}
-
-    def _build_codec(self, base: _Base) -> VectorCodec:
-        return VectorCodec(self._settings.probe_count, self._settings.class_count, base.vector)
+        self._sessions = {key: item for key, item in self._sessions.items() if key in self._bases}
