@@ -499,7 +499,7 @@ class Peer:
 
     @property
     def _is_write_stalled(self) -> bool:
-        return self._clock.now > self._write_time + self._identity.timing.outage_timeout_seconds
+        return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
     # Messages
 

@@ -151,7 +151,7 @@ class Driver(PeerDriver):
         self.schedule_flush()
         await asyncio.wait(
             [synced, self.stopped],
-            timeout=DEFAULT_TIMING.outage_timeout_seconds,
+            timeout=DEFAULT_TIMING.write_timeout_seconds,
             return_when=asyncio.FIRST_COMPLETED,
         )
 
