@@ -1,8 +1,17 @@
 """The failure detector alone. Times follow from `Timing`, so that they can be tuned."""
 
+from random import Random
+
 import pytest
 
 from tallynet.consensus.peer_set import PeerSet
+from tallynet.protocol.environment.health import (
+    EXITED,
+    OVERDUE,
+    SUSPECTED,
+    HealthEvent,
+    HealthTable,
+)
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.links import Ping, Pong
 from tests.protocol.support import PeerParts
@@ -65,7 +74,7 @@ def test_failure_and_return_each_start_a_session(parts):
     detector.handle_connection_failure(1)
     sessions.add(detector.get_session(1))
     assert detector.select_peer([1, 2]) == 2
-    assert [peer for peer, _ in parts.take_messages()] == [1]  # it is pinged at once
+    assert [peer for peer, _ in parts.take_messages()] == [1, 2]  # each is pinged at once
     detector.record_message(1)
     sessions.add(detector.get_session(1))
     assert (detector.select_peer([1, 2]), len(sessions)) == (1, 3)
@@ -131,3 +140,56 @@ def test_check_that_is_requested_for_a_past_time_is_not_late(parts):
     parts.clock.schedule_check(parts.clock.now - 50)
     parts.clock.advance_time(parts.clock.now + 0.25)
     assert parts.clock.begin_check() == 0.25
+
+
+def run_checks(parts, is_done, responsive=()):
+    """Run each check when it is due until `is_done()`. `responsive` peers answer pings at once."""
+    while not is_done():
+        for peer, _ in parts.take_messages():
+            if peer in responsive:
+                parts.detector.record_message(peer)
+        parts.begin_check(parts.clock.deadline)
+        parts.detector.check_timeouts()
+
+
+def test_hedge_timeouts_of_consecutive_silent_candidates_overlap(parts):
+    run_checks(parts, lambda: parts.detector.select_peer(range(1, 10), 0) == 4, responsive=[4])
+
+    assert list(parts.detector.overdue) == [1, 2, 3]
+    assert parts.clock.now < 3 * parts.timing.initial_hedge_timeout_seconds
+
+
+def test_substitute_of_a_failed_candidate_is_pinged_at_once(parts):
+    parts.detector.handle_connection_failure(1)
+    run_checks(parts, lambda: parts.detector.select_peer(range(1, 10)) == 6, responsive=[6])
+
+    assert parts.clock.now < SUSPICION_SECONDS
+
+
+def test_responsive_first_candidate_causes_no_ping_of_a_later_one(parts):
+    for _ in range(20):
+        assert parts.detector.select_peer(range(1, 10), 0) == 1
+        for peer, _ in parts.take_messages():
+            assert peer == 1
+            parts.detector.record_message(peer)
+        parts.begin_check(parts.clock.now + TICK_SECONDS)
+
+
+def test_probes_of_several_peers_run_in_parallel(parts):
+    run_checks(parts, lambda: parts.detector.probe_peers([1, 2, 3], 0), responsive=[2])
+
+    assert list(parts.detector.overdue) == [1, 3]
+    assert parts.clock.now == parts.timing.initial_hedge_timeout_seconds
+
+
+def test_indices_of_the_health_table_agree_with_its_records():
+    table, random = HealthTable(), Random(0)
+    for now in range(2_000):
+        table.apply_event(random.randrange(4), random.choice(list(HealthEvent)), now)
+        states = {peer: table.get_record(peer).state for peer in range(4)}
+        for peers, expected_states in (
+            (table.overdue, {OVERDUE}),
+            (table.suspected, {SUSPECTED, EXITED}),
+            (table.exited, {EXITED}),
+        ):
+            assert set(peers) == {peer for peer in states if states[peer] in expected_states}

@@ -1,6 +1,7 @@
 """After a mass dropout or a partition, each missing piece is recreated once, and early."""
 
 import itertools
+import math
 from collections import Counter
 
 import pytest
@@ -378,7 +379,7 @@ def test_reported_peer_that_no_leader_lists_any_more_is_not_skipped():
     process = simulation.nodes[cell.holders[0]].process
     first, second = cell.holders[1:3]
     process.peer._detector.adopt_suspicions(PeerSet.from_indices([first]))
-    process.peer._detector._heard_times.pop(first, None)
+    process.peer._detector._table.ensure_record(first).heard_time = -math.inf
     store, now = process.peer._height_states.get_store(2), process.peer._clock.now
 
     assert store.select_source([first, second], None, now, NO_PEERS) == first

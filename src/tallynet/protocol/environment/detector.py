@@ -2,7 +2,7 @@
 
 A component *watches* the peers that it is waiting for, by asking about them on every tick. Only
 watched peers are pinged, and only after they have been silent, for longer as the wait goes on.
-A suspicion changes who is asked, and never a result.
+The detector turns messages, failed connections and timeouts into the events of health.py.
 
 A component that has a standby for a peer *probes* it instead. A probed peer is *overdue* after a
 few measured round trips, long before it is suspected. That moves work to the standby, and nothing
@@ -14,16 +14,23 @@ is suspected and owes the answer to a path check (path_checks.py). Its messages 
 
 import itertools
 import math
-from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.health import (
+    OVERDUE,
+    RESPONSIVE,
+    Disconnection,
+    HealthEvent,
+    HealthState,
+    HealthTable,
+    PeerHealth,
+)
 from tallynet.protocol.environment.lagging_peers import LaggingPeers
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.path_checks import PADDING, PathChecks
+from tallynet.protocol.environment.path_checks import PADDING, repeat_path_check, start_path_check
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
 from tallynet.protocol.environment.transfer_delays import TransferDelays
@@ -53,14 +60,6 @@ class _Watch:
     resume_time: float = -math.inf  # a ping before it would wait behind this peer's own data
 
 
-class Disconnection(NamedTuple):
-    """The start of a suspicion of a peer that had been heard."""
-
-    time: float
-    is_timeout: bool  # otherwise its connection has failed
-    has_exited: bool  # its host has closed the connection, or refused a new one
-
-
 class FailureDetector:
     def __init__(
         self,
@@ -75,23 +74,13 @@ class FailureDetector:
         self._timing = environment.identity.timing
         self._get_height = get_height
         self._is_server = is_server
-        self.suspected = NO_PEERS
-        self.delays = TransferDelays(self._clock, self._index, estimate_queue_seconds)
-        self._refusing = NO_PEERS
+        self.environment = environment
+        self._table = table = HealthTable()
+        self.delays = TransferDelays(self._clock, table, self._index, estimate_queue_seconds)
         self._watches: dict[int, _Watch] = {}
-        self._overdue: set[int] = set()  # watched, and not suspected yet
         self._round_trips = RoundTrips(self._timing)
-        self._ping_times: dict[int, float] = {}  # of the pings whose replies are samples
-        self._heard_times: dict[int, float] = {}
-        self._return_times: dict[int, float] = {}  # when a suspicion was last cleared
-        self._failure_times: dict[int, float] = {}  # when a failure last confirmed a suspicion
-        self._disconnections: dict[int, Disconnection] = {}
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
-        self._path_checks = PathChecks(environment, is_server)
-        self._flapping: set[int] = set()  # their paths are checked once they are watched
-        self._impaired_times: dict[int, float] = {}  # of the last message that counted as silence
-        self._sessions: Counter[int] = Counter()
         self._reported = NO_PEERS  # suspected by others
         self._report_start_time = self._report_time = -math.inf  # of the first and the last report
 
@@ -101,45 +90,55 @@ class FailureDetector:
         return self._round_trips.hedge_timeout_seconds
 
     @property
+    def suspected(self) -> PeerSet:
+        return self._table.suspected
+
+    @property
+    def overdue(self) -> PeerSet:
+        """The probed peers that are late, and not suspected yet."""
+        return self._table.overdue
+
+    @property
     def refusing(self) -> PeerSet:
         """The suspected peers whose process has ended, which reset all of their connections."""
-        return self._refusing & self.suspected
+        return self._table.exited
 
     def create_retries(self) -> Retries:
         return Retries(self._clock, self._timing, self.get_session)
 
+    def get_state(self, peer: int) -> HealthState:
+        return self._table.get_record(peer).state
+
     def get_session(self, peer: int) -> int:
         """Return a number that changes whenever messages to `peer` may have been lost."""
-        return self._sessions.get(peer, 0)
+        return self._table.get_record(peer).session
 
     def was_heard(self, peer: int) -> bool:
-        return peer in self._heard_times
+        return self._table.get_record(peer).heard_time > -math.inf
 
     def get_heard_time(self, peer: int) -> float:
-        return self._heard_times.get(peer, -math.inf)
+        return self._table.get_record(peer).heard_time
 
     def was_heard_since(self, peer: int, time: float) -> bool:
-        return self._heard_times.get(peer, -math.inf) >= time
+        return self._table.get_record(peer).heard_time >= time
 
     def list_heard_peers(self) -> list[int]:
-        """Return the unsuspected peers that have been heard, the most recent one first."""
-        peers = self._heard_times.keys() - set(self.suspected)
-        return sorted(peers, key=lambda peer: (-self._heard_times[peer], peer))
+        return self._table.list_heard_peers()
 
     def is_impaired(self, peer: int) -> bool:
         """Return whether `peer` is running, although its messages count as silence."""
-        time = self._impaired_times.get(peer, -math.inf)
+        time = self._table.get_record(peer).ignored_time
         return self._clock.now < time + self._timing.max_retry_delay_seconds
 
     def has_returned_since(self, peer: int, time: float) -> bool:
-        return self._return_times.get(peer, -math.inf) >= time
+        return self._table.get_record(peer).return_time >= time
 
     def has_failed_since(self, peer: int, time: float) -> bool:
-        return self._failure_times.get(peer, -math.inf) >= time
+        return self._table.get_record(peer).failure_time >= time
 
     def get_disconnection(self, peer: int) -> Disconnection | None:
         """Return how `peer` was last lost. Suspicions without a message between them count once."""
-        return self._disconnections.get(peer)
+        return self._table.get_record(peer).disconnection
 
     def find_unsuspected(self, candidates: Iterable[int]) -> int | None:
         """Like `select_peer`, but watch no peer."""
@@ -153,52 +152,52 @@ class FailureDetector:
         if peer == self._index:
             return True
         now = self._clock.now
-        if self._reported and peer in self._reported:
+        if peer in self._reported and peer not in self._table.suspected:
             self._adopt_suspicion(peer)
-        is_suspected = peer in self.suspected
+        health = self._table.get_record(peer)
+        is_suspected = peer in self._table.suspected
         expiry = now + self._timing.ping_interval_seconds
         if (watch := self._watches.get(peer)) is not None:
             watch.expiry = expiry
         else:
-            timing, start_time = self._timing, min(now, wait_start)
-            ping_time = max(
-                now + timing.ping_interval_seconds,
-                self._heard_times.get(peer, -math.inf)
-                + timing.compute_ping_interval(now - start_time),
-            )
+            start_time = min(now, wait_start)
+            interval = self._timing.compute_ping_interval(now - start_time)
+            ping_time = max(expiry, health.heard_time + interval)
             watch = self._watches[peer] = _Watch(start_time, expiry, ping_time)
             self._clock.schedule_tick()
             if is_suspected:
                 self._ping_watched_peer(peer, watch)
-        if peer in self._flapping:
-            self._flapping.remove(peer)
-            loss = self._disconnections.get(peer)
+        if health.is_flapping:
+            health.is_flapping, loss = False, health.disconnection
             self._check_path(peer, loss is not None and not (loss.is_timeout or loss.has_exited))
         return not is_suspected
 
     def probe_peer(self, peer: int, wait_start: float) -> bool:
         """Watch `peer`, which is awaited since `wait_start`. Return False if it is overdue."""
-        if not self.watch_peer(peer) or peer in self._overdue:
-            return False
         if peer == self._index:
             return True
+        if not self.watch_peer(peer) or (health := self._table.get_record(peer)).state is OVERDUE:
+            return False
         watch, timeout = self._watches[peer], self.hedge_timeout_seconds
         if not watch.ping_count:
             interval = max(timeout / 2, PROBE_BACKOFF_SHARE * (self._clock.now - wait_start))
             interval += self.delays.get_overload_delay(peer)
-            ping_time = max(self._heard_times.get(peer, -math.inf) + interval, watch.resume_time)
-            if not self._clock.check_deadline(ping_time):
+            if not self._clock.check_deadline(max(health.heard_time + interval, watch.resume_time)):
                 return True
             self._ping_watched_peer(peer, watch)
         if not self._clock.check_deadline(
             watch.first_ping_time + timeout + self.delays.get_delay(peer)
         ):
             return True
-        if len(self._overdue) >= MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE:
+        if len(self.overdue) >= MIN_HEDGE_COUNT + len(self._watches) // WATCHES_PER_HEDGE:
             return True
-        self._overdue.add(peer)
+        self._table.apply_event(peer, HealthEvent.HEDGE_TIMEOUT, self._clock.now)
         self._outbox.count_mark(Mark.PEER_OVERDUE)
         return False
+
+    def probe_peers(self, peers: Iterable[int], wait_start: float) -> PeerSet:
+        """Probe all of `peers` in parallel. Return the overdue and the suspected ones."""
+        return PeerSet.from_indices(p for p in peers if not self.probe_peer(p, wait_start))
 
     def select_peer(self, candidates: Iterable[int], wait_start: float | None = None) -> int | None:
         """Return the first reachable candidate, and watch it and those before it.
@@ -207,12 +206,15 @@ class FailureDetector:
         """
         iterator = iter(candidates)
         for skipped_count, peer in enumerate(iterator):
+            is_watched = peer in self._watches
             if self.watch_peer(peer) if wait_start is None else self.probe_peer(peer, wait_start):
-                if self._is_nearly_suspected(peer):
-                    for backup in itertools.islice(iterator, LOOKAHEAD_COUNT + skipped_count):
-                        self._ping_peer(backup, self._timing.ping_timeout_seconds)
-                watch, delay = self._watches.get(peer), self._timing.takeover_delay_seconds
-                if watch is not None and self._clock.now >= watch.start_time + delay:
+                if peer == self._index:
+                    return peer
+                if skipped_count and not is_watched:  # a failure is rarely the only one
+                    self.ping_peers([peer])
+                self._look_ahead(peer, iterator, skipped_count)
+                delay = self._timing.takeover_delay_seconds
+                if self._clock.now >= self._watches[peer].start_time + delay:
                     self._check_path(peer)
                 return peer
         return None
@@ -235,9 +237,13 @@ class FailureDetector:
 
     def select_responder(self, candidates: Iterable[int], start_time: float) -> int | None:
         """Like `select_peer`, but probe each candidate only until it answers after `start_time`."""
-        for peer in candidates:
-            is_heard = self.was_heard_since(peer, start_time)
-            if self.watch_peer(peer) if is_heard else self.probe_peer(peer, start_time):
+        iterator = iter(candidates)
+        for skipped_count, peer in enumerate(iterator):
+            if self.was_heard_since(peer, start_time) or peer == self._index:
+                if self.watch_peer(peer):
+                    return peer
+            elif self.probe_peer(peer, start_time):
+                self._look_ahead(peer, iterator, skipped_count)
                 return peer
         return None
 
@@ -281,7 +287,9 @@ class FailureDetector:
             self._reported, self._report_time = self._reported | peers, now
 
     def clear_suspicions(self, peers: PeerSet) -> None:
-        self.suspected -= peers - self._path_checks.unanswered
+        for peer in peers & self.suspected:
+            if not self._table.get_record(peer).path_check.is_unanswered:
+                self._table.apply_event(peer, HealthEvent.LISTED, self._clock.now)
         self._reported = NO_PEERS
 
     def handle_new_height(self) -> None:
@@ -298,14 +306,16 @@ class FailureDetector:
 
     def start_round_trip(self, peer: int) -> None:
         """Note a request that `peer` answers at once. The first one includes a handshake."""
-        if peer in self._heard_times and peer not in self.suspected:
-            self._ping_times.setdefault(peer, self._clock.now)
+        health = self._table.get_record(peer)
+        if health.sample_time is None and self.was_heard(peer) and peer not in self.suspected:
+            health.sample_time = self._clock.now
 
     def record_lag(self, seconds: float) -> None:
         self._round_trips.add_lag(seconds, self._clock.now)
 
     def end_round_trip(self, peer: int) -> None:
-        if (time := self._ping_times.pop(peer, None)) is not None:
+        if (time := (health := self._table.get_record(peer)).sample_time) is not None:
+            health.sample_time = None
             self._round_trips.add_sample(self._clock.now - time)
 
     def handle_ping(self, sender: int, ping: Ping) -> None:
@@ -323,73 +333,88 @@ class FailureDetector:
 
     def handle_message(self, sender: int, message: Message) -> None:
         """Call it for each message, before the message's handler."""
-        self._lagging.record_message(sender, message, self._has_labels)
-        if type(message) is Pong and message.padding:
-            self._path_checks.finish_check(sender)
-        if type(message) is Pong and message.overload_seconds and self._is_server(sender):
-            self.delays.add_overload(sender, message.overload_seconds)
+        health = self._table.ensure_record(sender)
+        self._lagging.record_message(health, message, self._has_labels)
+        if type(message) is Pong:
+            if message.padding:
+                health.path_check = health.path_check._replace(is_unanswered=False)
+            if message.overload_seconds and self._is_server(sender):
+                self.delays.add_overload(sender, message.overload_seconds)
         if type(message) is not Ping:
-            self.record_message(sender)
+            self._record_message(sender, health)
 
     def record_message(self, sender: int) -> None:
-        is_unchecked = sender in self._path_checks.unanswered and sender in self.suspected
-        if is_unchecked and self._path_checks.repeat_check(sender):
-            self.send_ping(sender, PADDING)
-        if is_unchecked or sender in self._lagging:
-            self._impaired_times[sender] = self._clock.now
-            return
-        self._impaired_times.pop(sender, None)
-        now = self._heard_times[sender] = self._clock.now
-        if (watch := self._watches.get(sender)) is not None:
-            interval = self._timing.compute_ping_interval(now - watch.start_time)
-            watch.ping_time = max(now, watch.resume_time) + interval
-            watch.suspicion_time = watch.first_ping_time = math.inf
-            watch.ping_count = 0
-            self._overdue.discard(sender)
-        if self.suspected and sender in self.suspected:
-            self.suspected -= PeerSet.from_indices([sender])
-            interval = self._timing.reminder_interval_seconds
-            if now < self._return_times.get(sender, -math.inf) + interval:
-                self._flapping.add(sender)
-            self._return_times[sender] = now
-            self._record_change(sender, Mark.SUSPICION_CLEARED)
+        self._record_message(sender, self._table.ensure_record(sender))
 
     def handle_connection_failure(self, peer: int, is_refused: bool = False) -> None:
+        if peer == self._index:
+            return
         if peer in self.suspected:  # the first failure may be the reset of a single connection
-            self._failure_times[peer] = self._clock.now
+            self._table.ensure_record(peer).failure_time = self._clock.now
             self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
-        elif peer != self._index:
-            self._suspect_peer(peer, Mark.PEER_SUSPECTED, is_timeout=False, has_exited=is_refused)
+        else:
             self._watches.pop(peer, None)  # the next watch pings at once
-        peers = PeerSet.from_indices([peer])
-        self._refusing = self._refusing | peers if is_refused else self._refusing - peers
+        event = HealthEvent.REFUSAL if is_refused else HealthEvent.RESET
+        self._apply_event(peer, event, Mark.PEER_SUSPECTED)
 
     def check_timeouts(self) -> None:
         now = self._clock.now
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
-                self._overdue.discard(peer)
+                self._table.apply_event(peer, HealthEvent.WATCH_END, now)
                 continue
             is_late = now >= watch.suspicion_time and (
                 now >= watch.suspicion_time + self.delays.get_suspicion_delay(peer)
             )
-            if is_late and peer not in self.suspected:
-                self._suspect_peer(peer, Mark.PEER_SUSPECTED)
+            if is_late:
+                self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
             if now >= watch.ping_time + self.delays.get_overload_delay(peer):
                 self._ping_watched_peer(peer, watch)
         if self._watches:
             self._clock.schedule_tick()
 
+    def _record_message(self, sender: int, health: PeerHealth) -> None:
+        now, timing = self._clock.now, self._timing
+        is_unchecked = health.path_check.is_unanswered and sender in self.suspected
+        if is_unchecked and repeat_path_check(health, timing, now):
+            self.send_ping(sender, PADDING)
+        if is_unchecked or self._lagging.is_lagging(health):
+            health.ignored_time = now
+            return
+        health.heard_time, health.ignored_time = now, -math.inf
+        if (watch := self._watches.get(sender)) is not None:
+            interval = timing.compute_ping_interval(now - watch.start_time)
+            watch.ping_time = max(now, watch.resume_time) + interval
+            watch.suspicion_time = watch.first_ping_time = math.inf
+            watch.ping_count = 0
+        if health.state is not RESPONSIVE:
+            has_returned = now < health.return_time + timing.reminder_interval_seconds
+            if self._apply_event(sender, HealthEvent.MESSAGE, Mark.SUSPICION_CLEARED):
+                health.is_flapping |= has_returned
+
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:
-        if self._path_checks.start_check(peer, has_connection_failed):
+        is_needed = has_connection_failed or (
+            self._is_server(self._index) and self._is_server(peer)
+        )
+        health = self._table.ensure_record(peer)
+        if is_needed and start_path_check(health, self._timing, self._clock.now):
             self._outbox.count_mark(Mark.PATH_CHECKED)
             self.send_ping(peer, PADDING)
 
-    def _is_nearly_suspected(self, peer: int) -> bool:
-        watch = self._watches.get(peer)
-        margin = self._timing.ping_timeout_seconds - self._timing.initial_hedge_timeout_seconds
-        return watch is not None and self._clock.now >= watch.suspicion_time - margin
+    def _look_ahead(self, peer: int, later_candidates: Iterable[int], skipped_count: int) -> None:
+        """Ping the candidates behind a late one, so that their timeouts overlap with its own.
+
+        Each silent candidate makes a further one likelier, so more are pinged, and earlier.
+        """
+        watch, delay = self._watches[peer], self._timing.initial_hedge_timeout_seconds
+        time = max(watch.first_ping_time, watch.resume_time)
+        if skipped_count and not self.was_heard_since(peer, watch.start_time):
+            is_late = self._clock.check_deadline(time + min(delay, self.hedge_timeout_seconds) / 2)
+        else:
+            is_late = self._clock.now >= time + delay
+        if is_late:
+            self.ping_peers(itertools.islice(later_candidates, LOOKAHEAD_COUNT + skipped_count))
 
     def _ping_peer(self, peer: int, timeout: float, is_reported: bool = False) -> None:
         """Ping `peer` now, unless it was heard recently, and suspect it after `timeout`."""
@@ -417,26 +442,16 @@ class FailureDetector:
     def _adopt_suspicion(self, peer: int) -> None:
         # Reports about a peer that has returned stay in circulation for a while.
         lease = self._timing.demand_lease_seconds
-        start_time = self._return_times.get(peer, -math.inf) + lease
+        start_time = self._table.get_record(peer).return_time + lease
         is_current = start_time <= self._clock.now < self._report_time + lease
         silence_seconds = self._timing.ping_interval_seconds + self.delays.get_suspicion_delay(peer)
         was_heard = self.was_heard_since(peer, self._report_time - silence_seconds)
-        if is_current and not was_heard and peer not in self.suspected:
-            self._suspect_peer(peer, Mark.SUSPICION_ADOPTED)
+        if is_current and not was_heard:
+            self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.SUSPICION_ADOPTED)
 
-    def _suspect_peer(
-        self, peer: int, mark: Mark, is_timeout: bool = True, has_exited: bool = False
-    ) -> None:
-        last = self._disconnections.get(peer)
-        if self.was_heard(peer) and (last is None or self.was_heard_since(peer, last.time)):
-            self._disconnections[peer] = Disconnection(self._clock.now, is_timeout, has_exited)
-        self.suspected |= (peers := PeerSet.from_indices([peer]))
-        self._refusing -= peers
-        self._overdue.discard(peer)
-        self._ping_times.pop(peer, None)
-        self._record_change(peer, mark)
-
-    def _record_change(self, peer: int, mark: Mark) -> None:
-        self._sessions[peer] += 1
-        self._outbox.count_mark(mark)
-        self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
+    def _apply_event(self, peer: int, event: HealthEvent, mark: Mark) -> bool:
+        """Return whether `peer` is now suspected or has returned. Every component then checks."""
+        if is_new_session := self._table.apply_event(peer, event, self._clock.now):
+            self._outbox.count_mark(mark)
+            self._clock.schedule_check(self._clock.now + REACTION_DELAY_SECONDS)
+        return is_new_session

@@ -1,9 +1,9 @@
-"""The peers that answer pings, but can serve no role at this peer's height."""
+"""Finds the peers that answer pings, but can serve no role at this peer's height."""
 
-import math
 from collections import deque
 
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.health import PeerHealth
 from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.messages.links import Pong
 
@@ -22,31 +22,25 @@ class LaggingPeers:
         self._minimum_height = self._height = height
         # When each later height becomes required.
         self._steps: deque[tuple[float, int]] = deque(maxlen=MAX_STEP_COUNT)
-        self._behind: set[int] = set()
-        self._label_expiries: dict[int, float] = {}  # of the peers whose pongs lack the labels
 
-    def __contains__(self, peer: int) -> bool:
-        return peer in self._behind or self._clock.now < self._label_expiries.get(peer, -math.inf)
+    def is_lagging(self, health: PeerHealth) -> bool:
+        return health.is_behind or self._clock.now < health.label_expiry
 
     def handle_new_height(self, height: int) -> None:
         self._advance_minimum_height()
         self._height = height
         self._steps.append((self._clock.now + self._timing.takeover_delay_seconds, height))
 
-    def record_message(self, sender: int, message: Message, has_labels: bool) -> None:
+    def record_message(self, health: PeerHealth, message: Message, has_labels: bool) -> None:
         """`has_labels` describes this peer. Without them, it may need the rows of a lagging one."""
-        self._advance_minimum_height()
-        if has_labels and message.height < self._minimum_height:
-            self._behind.add(sender)
-        else:
-            self._behind.discard(sender)
+        if self._steps:
+            self._advance_minimum_height()
+        health.is_behind = has_labels and message.height < self._minimum_height
         if type(message) is Pong and message.lacks_labels:
             if has_labels and message.height <= self._height:
-                self._label_expiries[sender] = (
-                    self._clock.now + self._timing.max_retry_delay_seconds
-                )
-        elif self._label_expiries and isinstance(message, Pong | AttemptMessage):
-            self._label_expiries.pop(sender, None)
+                health.label_expiry = self._clock.now + self._timing.max_retry_delay_seconds
+        elif self._clock.now < health.label_expiry and isinstance(message, Pong | AttemptMessage):
+            health.label_expiry = self._clock.now
 
     def _advance_minimum_height(self) -> None:
         while self._steps and self._steps[0][0] <= self._clock.now:

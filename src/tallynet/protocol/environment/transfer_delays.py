@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from tallynet.protocol.environment.clock import Clock
+from tallynet.protocol.environment.health import HealthTable
 
 DELAY_MULTIPLE = 2  # a request and its answer each wait in a queue
 MAX_DELAY_SECONDS = 30.0
@@ -25,15 +26,19 @@ class TransferDelays:
     """Each delay is stored as the time at which it has decayed to 0."""
 
     def __init__(
-        self, clock: Clock, own_index: int, estimate_queue_seconds: Callable[[int], float]
+        self,
+        clock: Clock,
+        table: HealthTable,
+        own_index: int,
+        estimate_queue_seconds: Callable[[int], float],
     ) -> None:
         """`estimate_queue_seconds(peer)` is how long data for other peers can occupy its uplink."""
         self._clock = clock
         self._own_index = own_index
         self._estimate_queue_seconds = estimate_queue_seconds
-        self._end_times: dict[int, float] = {}  # by peer
+        self._table = table
         self._last_end_time = clock.now
-        self._overload_end_times: dict[int, float] = {}  # by peer, as it has announced
+        self._last_overload_end_time = -math.inf  # of those that other peers have announced
         self._own_overload_end_time = -math.inf
         count = MIN_OVERLOAD_PINGS_PER_SECOND
         self._ping_times = deque([-math.inf] * count, maxlen=count)
@@ -44,7 +49,7 @@ class TransferDelays:
 
     def compute_detection_delay(self) -> float:
         """Return what the largest known overload adds to a ping interval plus its timeout."""
-        end_time = max([self._own_overload_end_time, *self._overload_end_times.values()])
+        end_time = max(self._own_overload_end_time, self._last_overload_end_time)
         return 2 * self._compute_delay(end_time)
 
     def record_ping(self) -> None:
@@ -54,15 +59,18 @@ class TransferDelays:
         """If `peer` is `own_index`, the sample is the duration of an overload."""
         delay = DELAY_MULTIPLE * transfer_seconds
         if peer != self._own_index:
-            self._end_times[peer] = self._extend_delay(self._end_times.get(peer, -math.inf), delay)
+            health = self._table.ensure_record(peer)
+            health.delay_end_time = self._extend_delay(health.delay_end_time, delay)
         elif has_loss or self._ping_times[0] > self._clock.now - 1:
             if not has_loss:
                 delay = min(delay, self.own_overload_seconds + MAX_OVERLOAD_STEP_SECONDS)
             self._own_overload_end_time = self._extend_delay(self._own_overload_end_time, delay)
 
     def add_overload(self, peer: int, delay_seconds: float) -> None:
-        for end_times in (self._end_times, self._overload_end_times):
-            end_times[peer] = self._extend_delay(end_times.get(peer, -math.inf), delay_seconds)
+        health = self._table.ensure_record(peer)
+        health.delay_end_time = self._extend_delay(health.delay_end_time, delay_seconds)
+        health.overload_end_time = self._extend_delay(health.overload_end_time, delay_seconds)
+        self._last_overload_end_time = max(self._last_overload_end_time, health.overload_end_time)
 
     def find_max_delay(self, peers: Iterable[int]) -> float:
         if self._clock.now >= self._last_end_time:
@@ -71,21 +79,23 @@ class TransferDelays:
 
     def get_delay(self, peer: int) -> float:
         """Return the seconds to add to a timeout for `peer`."""
-        return self._get_peer_delay(self._end_times, peer)
+        if self._clock.now >= self._last_end_time:
+            return 0.0
+        return self._compute_peer_delay(self._table.get_record(peer).delay_end_time)
 
     def get_overload_delay(self, peer: int) -> float:
         """Return the seconds to add to the interval of a periodic message to `peer`."""
-        return self._get_peer_delay(self._overload_end_times, peer)
+        if self._clock.now >= self._last_end_time:
+            return 0.0
+        return self._compute_peer_delay(self._table.get_record(peer).overload_end_time)
 
     def get_suspicion_delay(self, peer: int) -> float:
         """Like `get_delay`, but also allow for a queue that no transfer with this peer shows."""
         delay = min(DELAY_MULTIPLE * self._estimate_queue_seconds(peer), MAX_DELAY_SECONDS)
         return max(delay, self.get_delay(peer))
 
-    def _get_peer_delay(self, end_times: dict[int, float], peer: int) -> float:
-        if self._clock.now >= self._last_end_time:
-            return 0.0
-        return self._compute_delay(max(end_times.get(peer, -math.inf), self._own_overload_end_time))
+    def _compute_peer_delay(self, end_time: float) -> float:
+        return self._compute_delay(max(end_time, self._own_overload_end_time))
 
     def _compute_delay(self, end_time: float) -> float:
         return max(0.0, end_time - self._clock.now) * DECAY_SECONDS_PER_SECOND

@@ -8,8 +8,9 @@ import math
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import Epoch
-from tallynet.protocol.environment.detector import Disconnection, FailureDetector
+from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.health import Disconnection
 from tallynet.protocol.messages.dispersal import AdmitRequest, CellView
 from tallynet.protocol.placement.delegation import get_delegates
 from tallynet.protocol.placement.layout import Cell
