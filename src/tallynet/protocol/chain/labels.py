@@ -256,7 +256,6 @@ class LabelStore:
 
     def _create_fetch(self, round_number: int, page_bytes: int) -> Fetch:
         return Fetch(
-            self._environment,
             self._detector,
             self._iterate_sources,
             lambda: LabelsRequest(

@@ -10,6 +10,7 @@ import math
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import Request
 from tallynet.protocol.messages.dispersal import AdmitRequest
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.replication.acceptors import DurableAcceptor
@@ -27,11 +28,10 @@ class LeaderReminder:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
-        self._detector = detector
         self._height = epoch.height
         self._cell = cell
         self._acceptor = acceptor
-        self._retries = detector.create_retries()
+        self._request = Request(detector)
         is_holder = environment.identity.index in cell.rule.members
         has_earlier_votes = is_holder and (epoch.ledger.voters or epoch.ledger.released)
         has_stored_votes = has_earlier_votes or acceptor.state.log.entries
@@ -47,7 +47,7 @@ class LeaderReminder:
         if not self._clock.check_deadline(self._start_time):
             return
         self._clock.schedule_tick()
-        leader = self._detector.select_peer(self._cell.iterate_leaders(self._height))
+        leaders = self._cell.iterate_leaders(self._height)
         delay = self._timing.max_retry_delay_seconds
-        if leader is not None and self._retries.should_transmit(None, leader, delay):
+        if (leader := self._request.select_recipient(leaders, first_delay=delay)) is not None:
             self._outbox.send_message(leader, AdmitRequest(self._height, vote_id=None))

@@ -5,6 +5,7 @@ import math
 from tallynet.protocol.chain.history import Epoch
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import Request
 from tallynet.protocol.messages.monitoring import AttendanceReply, AttendanceRequest
 
 
@@ -15,7 +16,7 @@ class AttendanceReader:
         self._timing = environment.identity.timing
         self._detector = detector
         self._epoch = epoch
-        self._retries = detector.create_retries()
+        self._request = Request(detector)
         self._reply: AttendanceReply | None = None
         self._reply_time = -math.inf
 
@@ -24,12 +25,12 @@ class AttendanceReader:
         if self._clock.now < self._reply_time + self._timing.poll_interval_seconds:
             return self._reply
         height = self._epoch.height
-        proposer = self._detector.select_peer(self._epoch.layout.iterate_proposers(height))
-        if proposer is not None and self._retries.should_transmit(None, proposer):
+        proposers = self._epoch.layout.iterate_proposers(height)
+        if (proposer := self._request.select_recipient(proposers)) is not None:
             self._outbox.send_message(proposer, AttendanceRequest(height))
         return None
 
     def handle_reply(self, sender: int, reply: AttendanceReply) -> None:
         self._reply, self._reply_time = reply, self._clock.now
-        self._retries = self._detector.create_retries()
+        self._request = Request(self._detector)
         self._outbox.notify_progress()

@@ -4,13 +4,13 @@ All requests for one vote go to one peer, so a vote is rebuilt once however many
 are missing. That peer is the vote's delegate or its voter if possible, since they have all of it.
 
 A peer that fails to rebuild a vote reports which sources were silent, and the proposer judges the
-loss; see environment/absence.py. If any was, it also refuses, and the requester turns to the next.
+loss; see environment/request.py. If any was, it also refuses, and the requester turns to the next.
 """
 
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import PeerSet
@@ -20,8 +20,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.refusals import Refusals
-from tallynet.protocol.environment.retries import Retries
+from tallynet.protocol.environment.request import Request
 from tallynet.protocol.genesis import MINIMUM_QUORUM_PERCENT
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.tallying import (
@@ -52,19 +51,17 @@ class Rebuild:
     voter: int
     vote_id: VoteId
     cell: Cell
-    retries: Retries
+    search: Request
     vote: tuple[VoteId, list[bytes]] | None = None  # the result, as its id and slices
     has_reached_quorum: bool = False  # of the holders, at the last failure
-    silent_sources: PeerSet | None = None  # set by a failure: those that have never answered
-    expiry: float = 0.0
-    resume_time: float = 0.0
     fragments: dict[int, bytes] = field(default_factory=dict)  # by index
-    answered: set[int] = field(default_factory=set)  # those that this pass does not ask again
-    responders: set[int] = field(default_factory=set)  # of all passes
-    request_times: dict[int, float] = field(default_factory=dict)  # by holder
     contributors: set[int] = field(default_factory=set)
     # An ordered set of (peer, fragment index).
     requests: dict[tuple[int, int], None] = field(default_factory=dict)
+
+    @property
+    def silent_sources(self) -> PeerSet | None:
+        return self.search.silent_sources
 
     @property
     def is_pending(self) -> bool:
@@ -90,12 +87,11 @@ class FragmentReconstruction:
         self._epoch = store.epoch
         self._store = store
         self._codec = codec
-        self._retries = detector.create_retries()
         # By (voter, current height), which can change the candidates: the peer that was asked last.
         self._sources: dict[tuple[int, int], int] = {}
         self._request_times: dict[tuple[int, int], float] = {}  # by (voter, fragment index)
         self._dispersed: dict[tuple[int, VoteId], list[bytes]] = {}  # by (voter, vote id)
-        self._refusals: defaultdict[int, Refusals] = defaultdict(lambda: Refusals(environment))
+        self._restores = defaultdict[int, Request](lambda: Request(detector))  # by voter
         self._rebuilds: dict[tuple[int, VoteId], Rebuild] = {}
 
     @property
@@ -113,27 +109,21 @@ class FragmentReconstruction:
 
         Once each source has refused or is unreachable, return the holders that have not refused.
         """
-        cell, refusals = self._store.get_voter_cell(voter), self._refusals[voter]
+        cell, restore = self._store.get_voter_cell(voter), self._restores[voter]
         current = self._sources.get(key := (voter, self._store.current_height))
         request_time = self._request_times.setdefault((voter, fragment_index), self._clock.now)
-        source = self._store.select_source(
-            self._iterate_sources(cell, voter, vote_id, refusals.peers),
-            None if current is None or current in refusals.peers else current,
-            request_time,
-            unreachable,
+        if current is not None and current in restore.answered:
+            current = None
+        source = restore.select_source(
+            self._iterate_sources(cell, voter, vote_id, restore),
+            lambda sources: self._store.select_source(sources, current, request_time, unreachable),
         )
         if source is None:
-            silent_sources = cell.rule.members - refusals.peers
-            refusals.handle_exhaustion()
-            return silent_sources
+            return cell.rule.members - restore.answered
         self._sources[key] = source
         # On a slow link, the fragment may still be in transit from its dispersal.
-        is_due = self._clock.now >= request_time + self._detector.delays.get_delay(source)
-        if (
-            self._detector.watch_peer(source)
-            and is_due
-            and self._retries.should_transmit((voter, fragment_index, refusals.pass_count), source)
-        ):
+        is_late = self._clock.now >= request_time + self._detector.delays.get_delay(source)
+        if self._detector.watch_peer(source) and is_late and restore.is_due(source, fragment_index):
             request = RestoreRequest(
                 self._store.current_height,
                 self._epoch.height,
@@ -148,9 +138,8 @@ class FragmentReconstruction:
     def rebuild_vote(self, voter: int, vote_id: VoteId) -> Rebuild:
         """Start rebuilding the vote, or renew the demand for it."""
         if (rebuild := self._rebuilds.get((voter, vote_id))) is None:
-            rebuild = Rebuild(
-                voter, vote_id, self._store.get_voter_cell(voter), self._detector.create_retries()
-            )
+            cell = self._store.get_voter_cell(voter)
+            rebuild = Rebuild(voter, vote_id, cell, Request(self._detector))
             self._rebuilds[voter, vote_id] = rebuild
             slices = self._dispersed.get((voter, vote_id))
             if not slices and voter == self._index:
@@ -159,7 +148,7 @@ class FragmentReconstruction:
                 rebuild.vote = (vote_id, slices)
             if rebuild not in self._list_queued_rebuilds():
                 self._request_fragments(rebuild)
-        rebuild.expiry = self._clock.now + self._timing.demand_lease_seconds
+        rebuild.search.renew_demand()
         return rebuild
 
     def restore_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bool | None:
@@ -189,7 +178,7 @@ class FragmentReconstruction:
 
     def handle_restore_reply(self, sender: int, reply: FragmentsReply) -> None:
         if not reply.fragments:
-            self._refusals[reply.voter].add_peer(sender)
+            self._restores[reply.voter].handle_denial(sender)
             self._clock.schedule_check(self._clock.now)
         else:
             self._store.add_fragments(reply.fragments)
@@ -198,9 +187,10 @@ class FragmentReconstruction:
         for rebuild in list(self._rebuilds.values()):
             if rebuild.voter != reply.voter or rebuild.vote is not None:
                 continue
-            rebuild.answered.add(sender)
-            if not reply.has_vote:  # otherwise it answers a `RestoreRequest`, so nothing is lost
-                rebuild.responders.add(sender)
+            if reply.has_vote:  # it answers a `RestoreRequest`, so nothing is lost
+                rebuild.search.handle_answer(sender)
+            else:
+                rebuild.search.handle_denial(sender)
             for _, vote_id, fragment_index, data in reply.fragments:
                 if rebuild.vote_id == vote_id and fragment_index < MAXIMUM_FRAGMENT_COUNT:
                     rebuild.fragments[fragment_index] = data
@@ -213,8 +203,9 @@ class FragmentReconstruction:
                 self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self) -> None:
-        now = self._clock.now
-        self._rebuilds = {key: item for key, item in self._rebuilds.items() if now < item.expiry}
+        self._rebuilds = {
+            k: item for k, item in self._rebuilds.items() if not item.search.is_expired
+        }
         queued = set(self._list_queued_rebuilds())
         for rebuild in self._rebuilds.values():
             if rebuild not in queued:
@@ -254,7 +245,7 @@ class FragmentReconstruction:
         return pending[max(1, MAX_REBUILD_BYTES // max(1, vote_bytes)) :]
 
     def _iterate_sources(
-        self, cell: Cell, voter: int, vote_id: VoteId, refusers: PeerSet
+        self, cell: Cell, voter: int, vote_id: VoteId, restore: Request
     ) -> Iterator[int]:
         """Yield the peers that probably have the whole vote, then holders that can rebuild it."""
         epoch, member = self._epoch, self._epoch.registry.members[voter]
@@ -266,7 +257,7 @@ class FragmentReconstruction:
             first = itertools.islice(delegates, needs_delegate(member, cell))
             delegates = itertools.chain(first, cell.iterate_holders(offset))
         candidates = itertools.chain(delegates, self._store.custody.iterate_successors(cell))
-        holders = (peer for peer in candidates if peer not in refusers)
+        holders = (peer for peer in candidates if peer not in restore.answered)
         # A delegate has its votes in memory only. One that lacks a large vote would rebuild it.
         is_current = epoch.height == self._store.current_height
         # A slow voter needs seconds for the handshakes and slices that a mass dropout asks of it.
@@ -274,72 +265,53 @@ class FragmentReconstruction:
         if is_current and has_delegate and (is_small or is_slow):
             yield from itertools.islice(holders, 1)
         # A single fragment cannot be checked, so none is taken from an intermittent voter.
-        itself = [] if voter in refusers or member.is_intermittent else [voter]
+        itself = [] if member.is_intermittent else [voter]
         if (member.is_dialable and not is_slow) or voter == self._index:
             yield from itself
         yield from holders
         yield from itself  # an outbound-only one may be connected
 
     def _request_fragments(self, rebuild: Rebuild) -> None:
-        height = self._epoch.height
         if rebuild.vote is None and rebuild.silent_sources is not None:
             owners = self._find_unheard_owners(rebuild)
             # A voter that is reachable is asked by the requester, and reports its own failure.
             if rebuild.voter not in owners or not self._detector.watch_peer(rebuild.voter):
                 self._store.report_loss(rebuild.cell, owners, rebuild.voter)
-        if rebuild.vote is not None or not self._clock.check_deadline(rebuild.resume_time):
+        if rebuild.vote is not None:
             return
-        request = FragmentsRequest(
-            self._store.current_height, height, rebuild.voter, rebuild.vote_id
-        )
-        holders = rotate_items(rebuild.cell.holders, rebuild.voter)
-        voter = rebuild.voter
+        spare_count, slice_count = SPARE_FRAGMENT_COUNT, rebuild.cell.slice_count
+        if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
+            spare_count = min(spare_count, math.ceil(slice_count / spare_count))
+        count = spare_count + max(0, slice_count - len(rebuild.fragments))
+        sources, delay = self._iterate_holders(rebuild), self._timing.transfer_timeout_seconds
+        for peer in rebuild.search.select_recipients(sources, delay, count):
+            heights = (self._store.current_height, self._epoch.height)
+            request = FragmentsRequest(*heights, rebuild.voter, rebuild.vote_id)
+            self._outbox.send_message(peer, request)
+            if peer not in rebuild.cell.rule.members:
+                self._outbox.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)
+        self._clock.schedule_tick()
+        if not rebuild.search.is_waiting:
+            self._handle_failure(rebuild)
+
+    def _iterate_holders(self, rebuild: Rebuild) -> Iterator[int]:
+        """Yield the sources of fragments. Each kind follows once none of the last is awaited."""
+        search, voter = rebuild.search, rebuild.voter
+        holders = rotate_items(rebuild.cell.holders, voter)
         is_source = self._is_outbound_source(voter) and self._store.is_connected(voter)
         voters = [voter] if is_source else []
         for sources in (holders, self._store.iterate_repairers(rebuild.cell), voters):
-            pending = self._select_holders(rebuild, sources)
-            for peer in pending:
-                rebuild.request_times.setdefault(peer, self._clock.now)
-                delay = self._detector.delays.get_delay(peer)
-                if rebuild.retries.should_transmit(
-                    peer, peer, self._timing.transfer_timeout_seconds + delay
-                ):
-                    self._outbox.send_message(peer, request)
-                    if peer not in rebuild.cell.rule.members:
-                        self._outbox.count_mark(Mark.REPAIRED_FRAGMENT_REQUESTED)
-            if pending:
-                self._clock.schedule_tick()
-                return
-        self._handle_failure(rebuild)
-
-    def _select_holders(self, rebuild: Rebuild, sources: Iterable[int]) -> list[int]:
-        """Return those to ask: as many as are needed and a few more, and one for each late one."""
-        spare_count, timeout = SPARE_FRAGMENT_COUNT, self._detector.hedge_timeout_seconds
-        if self._store.custody.is_final:  # no round waits, and few slices mean large fragments
-            spare_count = min(spare_count, math.ceil(rebuild.cell.slice_count / spare_count))
-        needed_count = rebuild.cell.slice_count + spare_count
-        needed_count -= len(rebuild.fragments)
-        needed_count, pending = max(needed_count, spare_count, 1), []
-        for peer in dict.fromkeys(sources):
-            if peer not in rebuild.answered and self._detector.watch_peer(peer):
-                pending.append(peer)
-                request_time = rebuild.request_times.get(peer, self._clock.now)
-                delay = self._detector.delays.get_delay(peer)
-                if not self._clock.check_deadline(request_time + timeout + delay):
-                    needed_count -= 1
-                if not needed_count:
-                    break
-        return pending
+            for peer in () if search.is_waiting else dict.fromkeys(sources):
+                if peer in rebuild.contributors:  # its fragments are not fetched twice
+                    search.handle_answer(peer)
+                yield peer
 
     def _handle_failure(self, rebuild: Rebuild) -> None:
-        """Start over later, as holders may return. The proposer aborts if they do not."""
-        sources = {*rebuild.cell.holders, *self._store.iterate_repairers(rebuild.cell)}
-        rebuild.silent_sources = PeerSet.from_indices(sources - rebuild.responders)
+        """Call it while no source is left. The proposer aborts if no holder returns."""
+        answered = rebuild.search.answered
         quorum = compute_share(len(rebuild.cell.holders), MINIMUM_QUORUM_PERCENT)
-        rebuild.has_reached_quorum = len(rebuild.answered & set(rebuild.cell.holders)) >= quorum
-        is_voter_unheard = (
-            self._is_outbound_source(rebuild.voter) and rebuild.voter not in rebuild.answered
-        )
+        rebuild.has_reached_quorum = len(answered & rebuild.cell.rule.members) >= quorum
+        is_voter_unheard = self._is_outbound_source(rebuild.voter) and rebuild.voter not in answered
         if is_voter_unheard:
             self._store.request_connections(rebuild.cell, PeerSet.from_indices([rebuild.voter]))
         refused = [rebuild] if is_voter_unheard or self._find_unheard_owners(rebuild) else []
@@ -350,9 +322,6 @@ class FragmentReconstruction:
                 self._outbox.count_mark(Mark.RESTORE_REFUSED)
                 self._send_reply(peer, item.voter, [])
             item.requests.clear()
-        rebuild.answered &= rebuild.contributors  # their fragments are not fetched twice
-        rebuild.resume_time = self._clock.now + self._timing.retry_delay_seconds
-        self._clock.schedule_tick()
 
     def _find_unheard_owners(self, rebuild: Rebuild) -> PeerSet:
         """Return the silent sources of a failed rebuild, and its voter, which has the vote."""
@@ -365,6 +334,7 @@ class FragmentReconstruction:
         if slices := rebuild_slices(self._codec, rebuild.cell, rebuild.fragments, rebuild.vote_id):
             self._outbox.count_mark(Mark.VOTE_REBUILT)
             rebuild.vote, rebuild.fragments = (rebuild.vote_id, slices), {}
+            rebuild.search.finish()
             self._clock.schedule_check(self._clock.now)  # for a queued one
 
     def _answer_requests(self, rebuild: Rebuild) -> None:

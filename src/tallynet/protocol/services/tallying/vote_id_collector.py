@@ -9,6 +9,7 @@ from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.request import Request
 from tallynet.protocol.messages.tallying import ClosedSetRequest
 from tallynet.protocol.records.cell_log import (
     FORMAT_6_VOTE_ID_BYTES,
@@ -44,8 +45,7 @@ class VoteIdCollector:
         self._voters = voters
         self._checksum = checksum
         self._vote_ids = vote_ids
-        self._retries = detector.create_retries()
-        self._responders: set[int] = set()
+        self._request = Request(detector)
         self._deadline = math.inf  # for the replies to the first requests
         self.is_waiting = True
 
@@ -54,7 +54,7 @@ class VoteIdCollector:
         return self._voters - PeerSet.from_indices(self._vote_ids)
 
     def add_reply(self, sender: int, vote_id: VoteId | None) -> None:
-        self._responders.add(sender)
+        self._request.handle_denial(sender)
         if vote_id is not None and sender in self._voters:
             self._vote_ids[sender] = vote_id
 
@@ -69,10 +69,9 @@ class VoteIdCollector:
             self._vote_ids.clear()  # a voter has another vector than the counted one, for now
         now = self._clock.now
         self._deadline = min(self._deadline, now + self._timing.ping_timeout_seconds)
-        connected = list(filter(self._connections.is_connected, self.missing_voters))
+        connected = filter(self._connections.is_connected, self.missing_voters)
         request = ClosedSetRequest(self._history.height, self._height, self._cell_index)
-        for voter in connected:
-            if self._retries.should_transmit(voter, voter):
-                self._outbox.send_message(voter, request)
-        self.is_waiting &= now < self._deadline and not self._responders.issuperset(connected)
+        for voter in self._request.select_recipients(connected):
+            self._outbox.send_message(voter, request)
+        self.is_waiting &= now < self._deadline and self._request.is_waiting
         return None

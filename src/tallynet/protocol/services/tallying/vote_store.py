@@ -12,8 +12,9 @@ from tallynet.protocol.environment.absence import is_absence_proven
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.fetch import UNPACED_PASS_COUNT, Fetch, Fetches
+from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.request import UNPACED_PASS_COUNT
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.reports import InputLost
@@ -382,7 +383,6 @@ class VoteStore:
     def _create_fetch(self, cell: Cell) -> Fetch:
         height = self.epoch.height
         return Fetch(
-            self._environment,
             self._detector,
             lambda: self._iterate_closed_set_sources(cell),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
