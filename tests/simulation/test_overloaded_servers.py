@@ -65,9 +65,6 @@ def test_lasting_delay_hides_no_lost_quorum():
     assert get_status(simulation, root).cause == "no_quorum"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-41: packet loss counts as an outage"
-)
 def test_connections_that_an_overload_breaks_cause_no_report_of_a_lost_quorum():
     """The simulated queues drop no packets, so the test drops the root's for 10 s."""
     simulation = start_network(SERVER_COUNT, FIXED_RATES)

@@ -236,9 +236,6 @@ def test_root_asks_a_server_for_copies_although_its_substitute_reports():
     assert causes == {"waiting_for_votes"}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="hang-41: a root counts the other peers only once they report"
-)
 def test_peer_that_becomes_a_root_never_denies_the_quorum():
     simulation = start_network(7, FIXED_RATES, holders_per_cell=5, relay_fanout=32)
     cut_links(simulation, [1], [2, 5])

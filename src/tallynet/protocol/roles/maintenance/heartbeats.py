@@ -206,7 +206,7 @@ class Heartbeats:
             elif (
                 self._clock.now >= served.send_time
                 and self._is_primary_root()
-                and self._is_below_quorum(served.fleet_count)
+                and (self._is_below_quorum(served.fleet_count) or self._is_quorum_expiring(served))
             ):
                 self._request_copies(served)
 
@@ -385,6 +385,15 @@ class Heartbeats:
         root = self._nodes.get(ROOT_NODE)
         return root is not None and self._clock.now <= root.primary_expiry
 
+    def _is_quorum_expiring(self, root: _ServedNode) -> bool:
+        """Return whether the quorum needs children without a report, which soon stop counting."""
+        time = root.report_deadline - self._timing.heartbeat_interval_seconds
+        if self._clock.now >= root.report_deadline or not self._clock.check_deadline(time):
+            return False
+        children = self._history.epoch.layout.get_child_nodes(ROOT_NODE)
+        reported = (child for child in children if self._list_reports(root, child))
+        return self._is_below_quorum(sum(len(self._select_positions(root, c)) for c in reported))
+
     def _request_copies(self, root: _ServedNode) -> None:
         """Ask the servers that may report to another root."""
         epoch, root.send_time = (
@@ -448,6 +457,13 @@ class Heartbeats:
         )
         return delay > 0 and (time < deadline or was_heard)
 
+    def _is_lost(self, peer: int) -> bool:
+        """The packet loss of an overloaded link breaks connections to peers that are running."""
+        if peer not in self._detector.suspected:
+            return False
+        loss = self._detector.get_disconnection(peer)
+        return loss is None or self._clock.now >= loss.time + self._detector.delays.get_delay(peer)
+
     def _count_subtree(self, served: _ServedNode) -> int:
         children = self._history.epoch.layout.get_child_nodes(served.node)
         counts = (len(self._select_positions(served, child)) for child in children)
@@ -468,7 +484,7 @@ class Heartbeats:
         """Return the positions of the reachable acceptors in the subtree of `child`."""
         layout, suspected = self._history.epoch.layout, self._detector.suspected
         owner = layout.ranked[child]
-        if owner in suspected and not layout.get_child_nodes(child):
+        if self._is_lost(owner) and not layout.get_child_nodes(child):
             return NO_PEERS
         if reports := self._list_reports(served, child):
             # A child that does not reach the owner reports to a substitute.
