@@ -52,7 +52,7 @@ class Tracer:
 
     def _describe_event(self, process: Process, name: str, arguments: Any) -> None:
         if name == "frame":
-            sender, (messages, data, send_time, cause) = arguments
+            sender, (messages, data, send_time, cause, _) = arguments
             is_short = len(data) <= _MAX_PRINTED_FRAME_BYTES
             names = dict.fromkeys(str(m) if is_short else type(m).__name__ for m in messages)
             text = f"from {sender} after {self._scheduler.now - send_time:.3f} s, {len(data)} B: "
