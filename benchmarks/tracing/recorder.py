@@ -49,14 +49,19 @@ def install_hooks(peer_directory: Path, trace_directory: Path) -> None:
     record_calls(Peer, "handle_write_done", Kind.SYNCED)
     record_calls(Peer, "handle_timeout", Kind.TIMER)
     record_calls(ClientRequests, "submit_vote", Kind.SUBMIT, lambda number, *_: (number,))
-    read_labels = ClientRequests.read_labels
 
-    def record_labels(self, round_number, now):
-        if (labels := read_labels(self, round_number, now)) is not None:
-            write_event(Kind.LABELS, round_number)
-        return labels
+    def record_labels(owner: type, name: str) -> None:
+        read_labels = getattr(owner, name)
 
-    ClientRequests.read_labels = record_labels
+        def call_method(self, round_number, *arguments):
+            if (labels := read_labels(self, round_number, *arguments)) is not None:
+                write_event(Kind.LABELS, round_number)
+            return labels
+
+        setattr(owner, name, call_method)
+
+    record_labels(ClientRequests, "read_labels")
+    record_labels(Peer, "read_chosen_labels")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,13 @@
-"""Takes a peer from one height to the next: applies each decision, and replaces the attempt."""
+"""Takes a peer from one height to the next: applies each decision, and replaces the attempt.
+
+That step takes milliseconds, and starts background work. So if the client is waiting for the labels
+of a chosen `Final`, it gets them first, and the step is *postponed* until a request or a message
+needs the next height. Until then the peer is in the state of one that has not learned of the
+decision. See journal/decisions/labels-first.md.
+"""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.chain.abandoned_rows import discard_abandoned_rows
@@ -8,6 +15,7 @@ from tallynet.protocol.chain.vote_erasure import erase_removed_voters, erase_unn
 from tallynet.protocol.chain.vote_ids import archive_closed_sets
 from tallynet.protocol.coordination.peer_services import PeerServices
 from tallynet.protocol.dispatcher import Handlers
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.interface import (
     Key,
     Table,
@@ -24,6 +32,18 @@ from tallynet.protocol.roles.maintenance.uplink_meter import UplinkMeter
 from tallynet.protocol.services.blobs.service import BlobService
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.tally.labels import Labels
+
+
+def _needs_sync(decision: Decision) -> bool:
+    """Other decisions can be learned again, so their fsync can wait for the warm-up."""
+    return bool(decision.joins or decision.removals or decision.accepted_removals)
+
+
+class PostponedStep(NamedTuple):
+    decision: Decision
+    labels: Labels
+    delivery_seconds: float
+    deadline: float
 
 
 class AttemptSequence:
@@ -63,6 +83,8 @@ class AttemptSequence:
         self._chosen_hash = self._disk.read_row(Key(Table.CHOSEN, self._history.height))
         self._labelless: LabellessAttempt | None = None  # only while `attempt` is None
         self.attempt: Attempt | None = None
+        self.postponed: PostponedStep | None = None
+        self._awaited_round = 0  # whose labels the client has requested last
 
     @property
     def has_chosen_hash(self) -> bool:
@@ -74,17 +96,45 @@ class AttemptSequence:
         return self.attempt or self._labelless
 
     def handle_decided(self, sender: int, message: Decided) -> None:
-        if self.deciding_attempt is None or message.height != self._history.height + 1:
-            return
-        self._chosen_hash = message.decision_hash
+        is_next = message.height == self._history.height + 1
+        if is_next and self.deciding_attempt is not None and self.postponed is None:
+            self._chosen_hash = message.decision_hash
+
+    def read_chosen_labels(self, round_number: int) -> Labels | None:
+        """Note that the client waits for these labels. Return them during a postponed step."""
+        if round_number != self._history.epoch.round_number:
+            return None
+        self._awaited_round = round_number
+        return None if self.postponed is None else self.postponed.labels
 
     def get_proposal_hash(self) -> bytes:
         return b"" if self.attempt is None else self.attempt.fleet_acceptor.get_proposal_hash()
 
     def announce_chosen_proposal(self) -> None:
-        """The next check applies it. That takes milliseconds, which would add up along the tree."""
-        if self.attempt and self._chosen_hash and self._find_chosen_proposal():
-            self.attempt.decision_path.announce_decision(self._chosen_hash)
+        """A later event applies it. That takes milliseconds, which would add up along the tree."""
+        if not (self.attempt and self._chosen_hash and (found := self._find_chosen_proposal())):
+            return
+        self.attempt.decision_path.announce_decision(self._chosen_hash)
+        (decision, _), labels = found
+        if labels is None or not self._can_postpone(decision):
+            self._clock.schedule_check(self._clock.now)
+            return
+        deadline = self._clock.now + self._identity.timing.warm_up_delay_seconds
+        delivery_seconds = self.attempt.relay.delivery_seconds
+        self.postponed = PostponedStep(decision, labels, delivery_seconds, deadline)
+        self._chosen_hash = None
+        self._clock.schedule_check(deadline)
+        self._outbox.count_mark(Mark.STEP_POSTPONED)
+        self._outbox.notify_progress()
+
+    def send_decided(self, peer: int) -> None:
+        """Tell `peer` of the postponed decision."""
+        assert self.attempt is not None
+        self.attempt.decision_path.send_decided(peer)
+
+    def complete_step(self) -> None:
+        if self.postponed is not None:
+            self.apply_decisions([self.postponed.decision])
 
     def ensure_attempt(self) -> None:
         self.attempt = self.attempt or self._start_attempt()
@@ -96,6 +146,9 @@ class AttemptSequence:
     def apply_decisions(self, decisions: list[Decision]) -> None:
         history, ended, self._chosen_hash = self._history, self.attempt, None
         was_ready = ended is not None and ended.is_ready
+        delivery_seconds = 0 if ended is None else ended.relay.delivery_seconds
+        if self.postponed is not None:
+            delivery_seconds, self.postponed = self.postponed.delivery_seconds, None
         if self.deciding_attempt is not None:
             self.deciding_attempt.decision_path.announce_decision(decisions[0].compute_hash())
         self._store_proposed_labels(decisions[0])
@@ -120,8 +173,7 @@ class AttemptSequence:
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
         history.truncate_tables()
-        # Other decisions can be learned again, so their fsync can wait for the warm-up.
-        if any(item.joins or item.removals or item.accepted_removals for item in decisions):
+        if any(map(_needs_sync, decisions)):
             self._disk.request_sync()
         self._detector.clear_suspicions(history.epoch.layout.reachable)
         self._detector.handle_new_height()
@@ -130,7 +182,7 @@ class AttemptSequence:
         self._heartbeats.handle_new_height()
         self._leases.handle_new_height()
         self._repair.handle_decisions(None if ended is None else ended.store)
-        self.attempt = self._start_attempt(0 if ended is None else ended.relay.delivery_seconds)
+        self.attempt = self._start_attempt(delivery_seconds)
         batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
         if ended is not None and batch is not None and ended.holder.lacks_closed_set:
             ended.holder.recover_closed_set(batch, self._height_states.get_store(batch.height))
@@ -138,6 +190,14 @@ class AttemptSequence:
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
         self._dispatch_early_messages()
+
+    def _can_postpone(self, decision: Decision) -> bool:
+        """The round must be final by this decision alone, and nothing may wait for its fsync."""
+        return (
+            decision.round_number == self._awaited_round
+            and self._finality.state.is_final
+            and not (decision.needs_confirmations or decision.key_orders or _needs_sync(decision))
+        )
 
     def _start_attempt(self, delivery_seconds: float = 0) -> Attempt | None:
         """Return None for a peer that is not registered, or whose disk has lost the last labels."""

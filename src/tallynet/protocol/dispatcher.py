@@ -18,6 +18,8 @@ from tallynet.protocol.records.serialization import RemoteProtocolError
 
 # Messages of the next height can overtake the decision that opens it. This many are kept.
 MAX_EARLY_MESSAGE_COUNT = 512
+# One of an earlier height gets a `Pong`. Other senders notice that they are behind by pinging.
+ANSWERED_STALE_TYPES = (FreshnessRequest, AdmitRequest)
 
 Handler = Callable[[int, Any], None]
 Handlers = dict[type, Handler]
@@ -82,8 +84,7 @@ class Dispatcher:
             if not message.height == message.subject_height < height:
                 return self._handle_tally_message
         elif message.height < height:
-            # Other senders notice that they are behind by pinging.
-            if type(message) in (FreshnessRequest, AdmitRequest):
+            if type(message) in ANSWERED_STALE_TYPES:
                 self._outbox.send_message(sender, Pong(height))
         elif (handlers := self._get_attempt_handlers()) is not None:
             return handlers.get(type(message))

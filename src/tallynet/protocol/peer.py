@@ -23,7 +23,7 @@ from tallynet.protocol.chain.labels import LabelStore
 from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.client_requests import ClientRequests
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.dispatcher import Dispatcher, Handlers
+from tallynet.protocol.dispatcher import ANSWERED_STALE_TYPES, Dispatcher, Handlers
 from tallynet.protocol.environment.change_verifier import ChangeVerifier
 from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
@@ -38,7 +38,7 @@ from tallynet.protocol.interface import (
     Effects,
     StorageReader,
 )
-from tallynet.protocol.messages.base import Message
+from tallynet.protocol.messages.base import AttemptMessage, Message
 from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
     Decided,
@@ -59,6 +59,7 @@ from tallynet.protocol.messages.monitoring import (
     ShareRequest,
 )
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
+from tallynet.protocol.records.decision import Decision
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.registry import Registry
 from tallynet.protocol.replication.finality import Finality
@@ -83,6 +84,7 @@ from tallynet.protocol.services.routing.freshness_forwarder import FreshnessForw
 from tallynet.protocol.services.tallying.fold_driver import FoldDriver
 from tallynet.protocol.services.tallying.height_states import HeightStates
 from tallynet.protocol.services.voter_leases import VoterLeases
+from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import SigningKey
 
 DEFAULT_TIMING = Timing()
@@ -319,6 +321,8 @@ class Peer:
         if self._is_write_stalled or not self._conflicts.check_message(sender, message):
             return
         self._detector.handle_message(sender, message)
+        if self._sequence.postponed is not None and self._handle_during_step(sender, message):
+            return
         self._dispatcher.dispatch_message(sender, message)
         if message.height > self._history.height:
             self._sources.handle_higher_height(
@@ -367,6 +371,9 @@ class Peer:
             self._outbox.count_mark(Mark.WRITE_STALLED)
             self._clock.schedule_tick()
             return
+        if (step := self._sequence.postponed) and not self._clock.check_deadline(step.deadline):
+            return
+        self._sequence.complete_step()
         self._sequence.apply_chosen_proposal()
         self._detector.check_timeouts()
         self._conflicts.check_timeouts()
@@ -394,6 +401,19 @@ class Peer:
             self._repair.check_timeouts()
         if self._attempt is not None and self._attempt.is_ready:
             self._meter.check_timeouts(self._attempt.is_link_busy)
+
+    def read_chosen_labels(self, round_number: int) -> Labels | None:
+        """Return the labels of the open round if they are final, before the next height is built.
+
+        After a result, the driver must call `complete_step` before any other client request.
+        """
+        is_served = self.is_ready and self.gateway is None  # phones make requests at any time
+        return self._sequence.read_chosen_labels(round_number) if is_served else None
+
+    def complete_step(self, now: float) -> None:
+        """Apply the `postponed_decision`."""
+        self._clock.advance_time(now)
+        self._sequence.complete_step()
 
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""
@@ -476,6 +496,11 @@ class Peer:
         return self._history.last_final_round
 
     @property
+    def postponed_decision(self) -> Decision | None:
+        """The chosen `Final` of the open round, if all other state is still that of its height."""
+        return None if self._sequence.postponed is None else self._sequence.postponed.decision
+
+    @property
     def keyring(self) -> Keyring:
         return self._history.keyring
 
@@ -502,6 +527,24 @@ class Peer:
         return self._clock.now > self._write_time + self._identity.timing.write_timeout_seconds
 
     # Messages
+
+    def _handle_during_step(self, sender: int, message: Message) -> bool:
+        """Complete the postponed step and return False, unless `message` does not need that."""
+        height, kind = self._history.height, type(message)
+        if kind in (Ping, Pong, Decided) and message.height <= height + 1:
+            # A `Pong` of the old height would hide the decision from a peer that waits for it.
+            if kind is Ping and message.height <= height:
+                self._sequence.send_decided(sender)
+            self._dispatcher.dispatch_message(sender, message)
+            return True
+        if (
+            isinstance(message, AttemptMessage)
+            and message.height <= height
+            and kind not in ANSWERED_STALE_TYPES
+        ):
+            return True
+        self._sequence.complete_step()
+        return not self._conflicts.check_message(sender, message)
 
     def _handle_pong(self, sender: int, pong: Pong) -> None:
         if pong.request_id is None:

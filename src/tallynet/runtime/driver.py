@@ -39,6 +39,7 @@ from tallynet.runtime.logs import log_info, log_warning
 from tallynet.runtime.storage import Storage
 from tallynet.runtime.transfer_monitor import SlowTransfer
 from tallynet.runtime.transport import Transport
+from tallynet.tally.labels import Labels
 from tallynet.voter_protocol.keys import derive_signing_key
 
 if TYPE_CHECKING:
@@ -201,8 +202,28 @@ class Driver(PeerDriver):
             handle_request = self.peer.gateway.handle_request
             self._report_event(partial(handle_request, route, query, body, send_answer))
 
+    def complete_step(self) -> None:
+        """Call it before a request reads the peer's state; see `Peer.read_chosen_labels`."""
+        if self.peer.postponed_decision is not None and not self.stopped.done():
+            self._report_event(self.peer.complete_step)
+
     async def wait_for_progress(self, timeout_seconds: float) -> None:
         """Return when a client request may get another result, or after `timeout_seconds`."""
+        await self._wait_for_event(timeout_seconds)
+        self.complete_step()
+
+    async def wait_for_chosen_labels(self, round_number: int, deadline: float) -> Labels | None:
+        """Wait until the round is decided. Return its labels if that step is postponed."""
+        while self.peer.last_decided_round < round_number:
+            if self.is_confirmed and (labels := self.peer.read_chosen_labels(round_number)):
+                return labels
+            if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                break
+            await self._wait_for_event(remaining_seconds)
+        self.complete_step()
+        return None
+
+    async def _wait_for_event(self, timeout_seconds: float) -> None:
         try:
             async with asyncio.timeout(timeout_seconds + TIMER_RESOLUTION_SECONDS):
                 await self._progress.wait()

@@ -109,16 +109,21 @@ class Chain:
         """Check the decisions that `process` has learned since the last call. Return its height."""
         height = self._process_heights.get(process, 1)
         while (encoded := process.peer.requests.read_decision(height)) is not None:
-            if height > len(self.decisions):
-                self._append_decision(encoded)
-            elif encoded != self.decisions[height - 1].encoded:
-                decisions = Decision.decode_record(encoded), self.decisions[height - 1]
-                detail = f"peer {process.index} has {decisions[0]}; another has {decisions[1]}"
-                raise ViolationError("one_decision", detail)
+            self._observe_decision(process, height, encoded)
             height += 1
+        if (decision := process.peer.postponed_decision) is not None:
+            self._observe_decision(process, height, decision.encoded)
         self._process_heights[process] = height
         self.reached_heights[process.index] = max(self.reached_heights[process.index], height)
         return height
+
+    def _observe_decision(self, process: Process, height: int, encoded: bytes) -> None:
+        if height > len(self.decisions):
+            self._append_decision(encoded)
+        elif encoded != self.decisions[height - 1].encoded:
+            decisions = Decision.decode_record(encoded), self.decisions[height - 1]
+            detail = f"peer {process.index} has {decisions[0]}; another has {decisions[1]}"
+            raise ViolationError("one_decision", detail)
 
     def _append_decision(self, encoded: bytes) -> None:
         decision = Decision.decode_record(encoded)

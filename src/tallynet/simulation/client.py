@@ -75,8 +75,8 @@ class Client:
         """Read the record and, once the round is final, the labels."""
         self._add_request(self._poll_round, round_number, timeout)
 
-    def read_labels(self, round_number: int) -> None:
-        self._add_request(self._poll_labels, round_number, math.inf)
+    def read_labels(self, round_number: int, timeout: float = math.inf) -> None:
+        self._add_request(self._poll_chosen_labels, round_number, timeout)
 
     def read_tally(self, round_number: int, probes: range, timeout: float = math.inf) -> None:
         self._add_request(partial(self._poll_tally, probes), round_number, timeout)
@@ -114,6 +114,8 @@ class Client:
         if process is None or not process.is_active:
             self.schedule_poll(_FETCH_POLL_SECONDS)
             return
+        if any(request.poll != self._poll_chosen_labels for request in self._requests):
+            process.complete_step()
         self._chain.observe_process(process)
         self._requests = [
             request
@@ -147,6 +149,13 @@ class Client:
             record = process.peer.requests.get_record(round_number)
             self._promises.check_record(process, round_number, record)
         return self._poll_labels(process, round_number)
+
+    def _poll_chosen_labels(self, process: Process, round_number: int) -> bool:
+        if (labels := process.peer.read_chosen_labels(round_number)) is None:
+            return self._poll_labels(process, round_number)
+        self._promises.check_labels(process, round_number, labels)
+        self._send_answer(process, round_number, LABELS)
+        return True
 
     def _poll_labels(self, process: Process, round_number: int) -> bool:
         if not process.peer.is_ready or round_number > process.peer.last_final_round:

@@ -201,6 +201,11 @@ class Process(PeerDriver):
         self._protocol_seconds += self._read_cpu_time(self.index) - start_time
         return result
 
+    def complete_step(self) -> None:
+        if self.peer.postponed_decision is not None:
+            self.call_peer(self.peer.complete_step)
+            self.request_flush()
+
     # Events
 
     def add_event(self, name: str, method: Callable[..., object], *arguments: object) -> None:

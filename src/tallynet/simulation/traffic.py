@@ -55,6 +55,8 @@ class Traffic:
             if self._random.random() < self._workload.skip_probability:
                 delay += self._random.random() * _LATE_VOTE_SECONDS
             self._simulation.scheduler.call_later(delay, client.submit_vote, round_number, 60)
+            if process.index % 2:  # its peer postpones the step to the next height
+                client.read_labels(round_number, 60)
 
     def _send_random_request(self) -> None:
         if not self._has_random_requests:

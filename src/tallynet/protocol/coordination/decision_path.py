@@ -35,23 +35,25 @@ class DecisionPath:
         self._disperser = disperser
         self._holder = holder
         self._cell_leader = cell_leader
-        self._is_decided = False
+        self._decided: Decided | None = None
 
     def announce_decision(self, decision_hash: bytes) -> None:
         """Both relay parents may be lost, so delegates and leaders tell those that wait."""
-        if self._is_decided:
+        if self._decided is not None:
             return
-        self._is_decided = True
-        self._clock.schedule_check(self._clock.now)
+        self._decided = Decided(self._epoch.height + 1, decision_hash, self._relay.tail_count)
         if self._is_intermittent:
             return
-        decided = Decided(self._epoch.height + 1, decision_hash, self._relay.tail_count)
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]
         if self._cell_leader.is_leading:
             peers += [*self._cell.holders, *self._cell_leader.list_waiting_voters()]
         for peer in dict.fromkeys(peers):
             if peer != self._index:
-                self._outbox.send_message(peer, decided)
+                self.send_decided(peer)
+
+    def send_decided(self, peer: int) -> None:
+        assert self._decided is not None
+        self._outbox.send_message(peer, self._decided)
 
     def probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""

@@ -14,6 +14,7 @@ class Mark(enum.Enum):
     MESSAGE_REFUSED = enum.auto()
     HISTORY_FETCHED = enum.auto()
     LABELS_FETCHED = enum.auto()
+    STEP_POSTPONED = enum.auto()
     CLOSED_SET_FETCHED = enum.auto()
     CLOSED_SET_LOST = enum.auto()
     CLOSED_SET_REBUILT = enum.auto()

@@ -41,6 +41,7 @@ async def serve_api(driver: Driver) -> AsyncIterator[None]:
 
 def _guard_handler(driver: Driver, handler: Handler) -> Handler:
     async def handle_request(request: Request) -> Response:
+        driver.complete_step()
         if not driver.stopped.done():
             response = await handler(request)
             if not driver.stopped.done():

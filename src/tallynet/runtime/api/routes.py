@@ -178,9 +178,12 @@ class Routes:
 
     async def _fetch_labels(self, request: Request) -> Labels:
         round_number = parse_path_number(request, "round")
+        deadline = time.monotonic() + parse_timeout(request)
+        if labels := await self._driver.wait_for_chosen_labels(round_number, deadline):
+            return labels
         labels = await self._fetch_final_result(
             round_number,
-            parse_timeout(request),
+            deadline - time.monotonic(),
             lambda: self._requests.read_labels(round_number, time.monotonic()),
             lambda: self._requests.list_lost_rounds()[0],
         )

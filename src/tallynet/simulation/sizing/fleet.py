@@ -97,6 +97,8 @@ class _Fleet:
             current.milestones = {"last recovery": recoveries[-1], **times}
         self._scheduler.advance_time(self._model.idle_seconds)
         current.lost = outages.find_affected(inf)
+        for process in simulation.list_processes():
+            process.complete_step()
         reader = next(p for p in simulation.list_processes() if simulation.is_caught_up(p.index))
         record = reader.peer.requests.get_record(round_number)
         simulation.promises.check_record(reader, round_number, record)
