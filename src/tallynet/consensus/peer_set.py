@@ -40,6 +40,8 @@ class PeerSet:
     @classmethod
     def decode_compact(cls, value: object) -> "PeerSet":
         """Invert `encode_compact`. Raise `ValueError` for any other `value`."""
+        if value == b"":
+            return NO_PEERS
         if isinstance(value, bytes) and len(value) <= MAX_PEER_INDEX // 8 + 1:
             return cls(int.from_bytes(value, "little"))
         if (
@@ -64,6 +66,8 @@ class PeerSet:
 
         The runs alternate between indices that are absent and present, and start at index 0.
         """
+        if not self._bits:
+            return b""
         bounds = PeerSet(self._bits ^ self._bits << 1)
         if len(bounds) * _BYTES_PER_RUN < self.byte_count:
             return [stop - start for start, stop in itertools.pairwise([0, *bounds])]

@@ -36,7 +36,7 @@ class CommitMarker:
         if not (state_path / STAMP_NAME).exists():
             write_new_file(state_path / STAMP_NAME, b"")
         sync_directory(state_path)  # no header may name a marker that a power loss removes
-        self._identity = read_file_identity(path)
+        self._identity = read_file_identity(Path(path))
         self._ctime_ns = (state_path / STAMP_NAME).stat().st_ctime_ns
         self.stamp = STAMP_PREFIX + " ".join(map(str, (*self._identity, self._ctime_ns)))
 
@@ -54,13 +54,13 @@ class CommitMarker:
         """The rename is not synced: a name with a lower count than the database is valid."""
         path = self._get_path(self.commit_count)
         try:
-            path.rename(self._get_path(commit_count))
+            os.rename(path, self._get_path(commit_count))
         except FileNotFoundError:
             raise DatabaseDamagedError(f"{path} was deleted or replaced") from None
         self.commit_count = commit_count
         while self._restored_counts:
             with contextlib.suppress(FileNotFoundError):
-                self._get_path(self._restored_counts.pop()).unlink()
+                os.unlink(self._get_path(self._restored_counts.pop()))
 
-    def _get_path(self, commit_count: int) -> Path:
-        return self._state_path / f"commit-{commit_count}"
+    def _get_path(self, commit_count: int) -> str:
+        return f"{self._state_path}/commit-{commit_count}"

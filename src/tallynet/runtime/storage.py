@@ -45,6 +45,13 @@ def list_database_files(path: Path) -> list[Path]:
     return [path, Path(f"{path}-wal"), Path(f"{path}-shm"), get_counter_path(path)]
 
 
+def _is_same_file(path: str, state: os.stat_result) -> bool:
+    try:
+        return os.path.samestat(os.stat(path), state)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+
+
 def _read_modification_time(path: Path) -> int:
     wal_path = Path(f"{path}-wal")
     return max(path.stat().st_mtime_ns, wal_path.stat().st_mtime_ns if wal_path.exists() else 0)
@@ -91,7 +98,7 @@ class Storage:
             self._enable_wal()
             self._sync_recovered_commits()
             self._counter.write_record(CommitRecord(self.commit_count, self._decided_height))
-            self._file_states = {file: file.stat() for file in list_database_files(path)}
+            self._file_states = {str(file): file.stat() for file in list_database_files(path)}
             self._blobs = BlobFiles(path.parent)
             self._thread = resources.enter_context(contextlib.closing(WriterThread()))
             self._resources = resources.pop_all()
@@ -240,10 +247,8 @@ class Storage:
     def _check_files(self) -> None:
         """Writes to a file that has lost its name succeed, but the next process finds none."""
         for file, state in self._file_states.items():
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                if os.path.samestat(file.stat(), state):
-                    continue
-            raise DatabaseDamagedError(f"{file} was deleted or replaced")
+            if not _is_same_file(file, state):
+                raise DatabaseDamagedError(f"{file} was deleted or replaced")
         if self._counter.read_record().commit_count < self.commit_count:
             self.commit_count += 1  # no mixture of the old and the new files may pass for intact
             raise DatabaseDamagedError(f"{self._path} was overwritten with an older copy")

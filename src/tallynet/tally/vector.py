@@ -54,14 +54,18 @@ def check_class_range(vector: Vector, class_count: int) -> None:
         )
 
 
+def get_vector_buffer(vector: Vector) -> memoryview:
+    """Return `vector` as little-endian int32 values, without a copy if it is stored so."""
+    return np.ascontiguousarray(vector, _ELEMENT_TYPE).view(np.uint8).data
+
+
 def serialize_vector(vector: Vector) -> bytes:
-    """Return `vector` as little-endian int32 values."""
-    return vector.astype(_ELEMENT_TYPE, copy=False).tobytes()
+    return bytes(get_vector_buffer(vector))
 
 
 def compute_vector_digest(vector: Vector) -> bytes:
     """Return the SHA-256 of `serialize_vector(vector)`."""
-    return hashlib.sha256(serialize_vector(vector)).digest()
+    return hashlib.sha256(get_vector_buffer(vector)).digest()
 
 
 def split_range(start: int, stop: int, part_count: int) -> list[int]:

@@ -3,6 +3,7 @@
 import enum
 import hashlib
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec import Raw, Struct
@@ -153,6 +154,7 @@ def encode_proposal(proposal: Proposal) -> bytes:
     return encode_value(_EncodedProposal(Raw(proposal.decision.encoded), proposal.labels))
 
 
+@lru_cache(maxsize=1)  # an acceptor needs it for the signatures, and again for the other checks
 def decode_proposal(entry: bytes) -> Proposal:
     encoded = decode_value(entry, _EncodedProposal)
     return Proposal(Decision.decode_record(bytes(encoded.decision)), encoded.labels)

@@ -293,7 +293,9 @@ class Connection(asyncio.Protocol):
         ]
         body = memoryview(response.body if has_body else b"")
         for offset in range(0, len(body) or 1, _CHUNK_BYTES):
-            events.append(h11.Data(bytes(body[offset : offset + _CHUNK_BYTES])))
+            # A view in the transport's buffer would keep all of a large body in memory.
+            chunk = body[offset : offset + _CHUNK_BYTES]
+            events.append(h11.Data(cast(bytes, chunk) if len(chunk) == len(body) else bytes(chunk)))
             self._write_events(*events)
             events.clear()
             if not self._is_writable.is_set():
@@ -305,7 +307,8 @@ class Connection(asyncio.Protocol):
 
     def _write_events(self, *events: h11.Event) -> None:
         self._check_open()
-        self._transport.write(b"".join(self._http.send(event) or b"" for event in events))
+        parts = (self._http.send_with_data_passthrough(event) or () for event in events)
+        self._transport.writelines([data for part in parts for data in part])
 
     def _check_open(self) -> None:
         if self._transport.is_closing():

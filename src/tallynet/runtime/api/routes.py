@@ -41,8 +41,8 @@ from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.vector import (
     ClassRangeError,
     VectorLengthError,
+    get_vector_buffer,
     parse_vector,
-    serialize_vector,
 )
 
 DEFAULT_VOTE_TIMEOUT_SECONDS = 60.0
@@ -75,7 +75,7 @@ class Routes:
         self._requests = driver.requests
         self._settings = driver.directory.genesis.settings
         self._npz_encoder = NpzEncoder(self._settings.class_count)
-        self._label_bodies = weakref.WeakValueDictionary[bytes, memoryview]()
+        self._label_bodies = weakref.WeakValueDictionary[tuple[int, str], memoryview]()
 
     def list_routes(self) -> list[Route]:
         return [
@@ -164,17 +164,18 @@ class Routes:
 
     async def get_labels(self, request: Request) -> Response:
         labels = await self._fetch_labels(request)
-        return self._build_shared_response(serialize_vector(labels.vector))
+        return self._build_shared_response(request, "labels", get_vector_buffer(labels.vector))
 
     async def get_count_exponents(self, request: Request) -> Response:
         if (exponents := (await self._fetch_labels(request)).count_exponents) is None:
             message = "the labels have no count exponents, because minimum_label_votes is 1"
             raise ApiError(404, "no_counts", message)
-        return self._build_shared_response(exponents.tobytes())
+        return self._build_shared_response(request, "exponents", memoryview(exponents.tobytes()))
 
-    def _build_shared_response(self, body: bytes) -> Response:
+    def _build_shared_response(self, request: Request, kind: str, body: memoryview) -> Response:
         """Equal bodies in transfer are one object, which counts once toward the transfer limit."""
-        return Response(self._label_bodies.setdefault(body, memoryview(body)), BINARY_TYPE)
+        key = (parse_path_number(request, "round"), kind)
+        return Response(self._label_bodies.setdefault(key, body), BINARY_TYPE)
 
     async def _fetch_labels(self, request: Request) -> Labels:
         round_number = parse_path_number(request, "round")
