@@ -1,5 +1,6 @@
 """The failure detector alone. Times follow from `Timing`, so that they can be tuned."""
 
+import math
 from random import Random
 
 import pytest
@@ -7,11 +8,13 @@ import pytest
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.environment.health import (
     EXITED,
+    MISSING,
     OVERDUE,
     SUSPECTED,
     HealthEvent,
     HealthTable,
 )
+from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.messages.links import Ping, Pong
 from tests.protocol.support import PeerParts
@@ -189,7 +192,63 @@ def test_indices_of_the_health_table_agree_with_its_records():
         states = {peer: table.get_record(peer).state for peer in range(4)}
         for peers, expected_states in (
             (table.overdue, {OVERDUE}),
-            (table.suspected, {SUSPECTED, EXITED}),
+            (table.missing, {MISSING}),
+            (table.suspected, {MISSING, SUSPECTED, EXITED}),
             (table.exited, {EXITED}),
         ):
             assert set(peers) == {peer for peer in states if states[peer] in expected_states}
+
+
+SERVERS = range(1, 41)
+
+
+def run_pings(parts, seconds, answer_delays):
+    """Watch `SERVERS`. Each answers after its delay in `answer_delays`, or never."""
+    answer_times, end_time = {}, parts.clock.now + seconds
+    while parts.clock.now < end_time:
+        for peer in SERVERS:
+            parts.detector.watch_peer(peer)
+        parts.detector.check_timeouts()
+        for peer, _ in parts.take_messages():
+            answer_times.setdefault(peer, parts.clock.now + answer_delays.get(peer, math.inf))
+        parts.begin_check(parts.clock.now + 0.125)
+        for peer in [peer for peer, time in answer_times.items() if time <= parts.clock.now]:
+            del answer_times[peer]
+            parts.detector.record_message(peer)
+
+
+@pytest.mark.parametrize(
+    ("answer_delays", "expected_peers"),
+    [
+        (dict.fromkeys(range(13, 41), 0.1), range(1, 13)),
+        (dict.fromkeys(range(5, 41), 0.1), []),
+        (dict.fromkeys(range(31, 41), 0.1), []),
+        ({peer: peer / 16 for peer in SERVERS}, []),
+    ],
+    ids=["outage", "few silent servers", "own link", "overload"],
+)
+def test_only_an_outage_shortens_the_timeout(parts, answer_delays, expected_peers):
+    run_pings(parts, SUSPICION_SECONDS - TICK_SECONDS, answer_delays)
+
+    assert list(parts.detector.missing) == list(expected_peers)
+    assert bool(parts.outbox.marks[Mark.OUTAGE_FOUND]) == bool(expected_peers)
+
+
+def test_notice_of_an_outage_shortens_the_timeout_of_each_peer_once(parts):
+    detector = parts.detector
+    detector.handle_message(1, Pong(1, outage_seconds=15))
+    run_pings(parts, 1.25, dict.fromkeys(range(3, 41), 0.1))
+    assert list(detector.missing) == [2]
+
+    run_pings(parts, parts.timing.ping_timeout_seconds + TICK_SECONDS, {})
+    assert (list(detector.missing), list(detector.suspected)) == ([], [1, 2])
+
+
+def test_outage_ends_although_its_notice_circulates(parts):
+    detector, seconds = parts.detector, 1_000
+    while seconds:
+        detector.handle_message(1, Pong(1, outage_seconds=seconds))
+        parts.begin_check(parts.clock.now + 0.3)
+        detector.send_ping(1)
+        seconds = parts.take_messages()[-1][1].outage_seconds
+        assert parts.clock.now <= parts.timing.demand_lease_seconds

@@ -175,8 +175,9 @@ class AttemptSequence:
         history.truncate_tables()
         if any(map(_needs_sync, decisions)):
             self._disk.request_sync()
-        self._detector.clear_suspicions(history.epoch.layout.reachable)
-        self._detector.handle_new_height()
+        self._detector.handle_new_height(
+            history.epoch.layout.reachable, history.epoch.layout.absent
+        )
         self._blobs.gate.handle_decision()
         self._folds.handle_new_height()
         self._heartbeats.handle_new_height()

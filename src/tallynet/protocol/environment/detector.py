@@ -20,6 +20,7 @@ from dataclasses import dataclass
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.health import (
+    MISSING,
     OVERDUE,
     RESPONSIVE,
     Disconnection,
@@ -30,6 +31,7 @@ from tallynet.protocol.environment.health import (
 )
 from tallynet.protocol.environment.lagging_peers import LaggingPeers
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.environment.outage import MIN_SILENT_COUNT, Outage
 from tallynet.protocol.environment.path_checks import PADDING, repeat_path_check, start_path_check
 from tallynet.protocol.environment.retries import Retries
 from tallynet.protocol.environment.round_trips import RoundTrips
@@ -79,6 +81,9 @@ class FailureDetector:
         self.delays = TransferDelays(self._clock, table, self._index, estimate_queue_seconds)
         self._watches: dict[int, _Watch] = {}
         self._round_trips = RoundTrips(self._timing)
+        self._outage = Outage(self._clock, self._timing)
+        self._estimate_queue_seconds = estimate_queue_seconds
+        self._upload_end_time = -math.inf  # until then, each ping waits behind this peer's data
         self._lagging = LaggingPeers(environment, get_height())
         self._has_labels = True  # whether this peer has those of the last final round
         self._reported = NO_PEERS  # suspected by others
@@ -97,6 +102,11 @@ class FailureDetector:
     def overdue(self) -> PeerSet:
         """The probed peers that are late, and not suspected yet."""
         return self._table.overdue
+
+    @property
+    def missing(self) -> PeerSet:
+        """The suspected peers for which only the short timeout of an outage has passed."""
+        return self._table.missing
 
     @property
     def refusing(self) -> PeerSet:
@@ -167,6 +177,8 @@ class FailureDetector:
             self._clock.schedule_tick()
             if is_suspected:
                 self._ping_watched_peer(peer, watch)
+            elif self._outage.concerns_peer(peer):
+                self._check_survival(peer, watch)
         if health.is_flapping:
             health.is_flapping, loss = False, health.disconnection
             self._check_path(peer, loss is not None and not (loss.is_timeout or loss.has_exited))
@@ -271,7 +283,7 @@ class FailureDetector:
     def delay_ping(self, peer: int, seconds: float) -> None:
         """Expect the watched `peer` to be silent for that much longer."""
         if (watch := self._watches.get(peer)) is not None:
-            watch.resume_time = self._clock.now + seconds
+            watch.resume_time = self._upload_end_time = self._clock.now + seconds
             watch.ping_time += seconds
             watch.suspicion_time += seconds
 
@@ -286,13 +298,13 @@ class FailureDetector:
                 self._reported, self._report_start_time = NO_PEERS, now
             self._reported, self._report_time = self._reported | peers, now
 
-    def clear_suspicions(self, peers: PeerSet) -> None:
-        for peer in peers & self.suspected:
+    def handle_new_height(self, reachable: PeerSet, absent: PeerSet) -> None:
+        """The decision lists the acceptors as `reachable` or `absent`."""
+        for peer in reachable & self.suspected:
             if not self._table.get_record(peer).path_check.is_unanswered:
                 self._table.apply_event(peer, HealthEvent.LISTED, self._clock.now)
         self._reported = NO_PEERS
-
-    def handle_new_height(self) -> None:
+        self._outage.handle_decision(absent, len(reachable) + len(absent))
         self._lagging.handle_new_height(self._get_height())
 
     def set_label_state(self, has_labels: bool) -> None:
@@ -301,7 +313,8 @@ class FailureDetector:
     def send_ping(self, peer: int, padding: bytes = b"") -> None:
         self.start_round_trip(peer)
         self.delays.record_ping()
-        ping = Ping(self._get_height(), peer in self.suspected, padding=padding)
+        outage_seconds = self._outage.remaining_seconds
+        ping = Ping(self._get_height(), peer in self.suspected, None, padding, outage_seconds)
         self._outbox.send_message(peer, ping)
 
     def start_round_trip(self, peer: int) -> None:
@@ -328,7 +341,8 @@ class FailureDetector:
         self.delays.record_ping()
         request_id = None if ping.payload is None else ping.payload.request_id
         height, padding = self._get_height(), ping.padding and PADDING
-        own_state = not self._has_labels, round(self.delays.own_overload_seconds)
+        overload_seconds = round(self.delays.own_overload_seconds)
+        own_state = not self._has_labels, overload_seconds, self._outage.remaining_seconds
         self._outbox.send_message(sender, Pong(height, request_id, padding, *own_state))
 
     def handle_message(self, sender: int, message: Message) -> None:
@@ -340,6 +354,8 @@ class FailureDetector:
                 health.path_check = health.path_check._replace(is_unanswered=False)
             if message.overload_seconds and self._is_server(sender):
                 self.delays.add_overload(sender, message.overload_seconds)
+        if isinstance(message, Ping | Pong) and message.outage_seconds and self._is_server(sender):
+            self._outage.start_outage(message.outage_seconds)
         if type(message) is not Ping:
             self._record_message(sender, health)
 
@@ -358,7 +374,7 @@ class FailureDetector:
         self._apply_event(peer, event, Mark.PEER_SUSPECTED)
 
     def check_timeouts(self) -> None:
-        now = self._clock.now
+        now, pinged_count = self._clock.now, 0
         for peer, watch in list(self._watches.items()):
             if now > watch.expiry:
                 del self._watches[peer]
@@ -371,6 +387,12 @@ class FailureDetector:
                 self._apply_event(peer, HealthEvent.PING_TIMEOUT, Mark.PEER_SUSPECTED)
             if now >= watch.ping_time + self.delays.get_overload_delay(peer):
                 self._ping_watched_peer(peer, watch)
+            pinged_count += watch.ping_count > 0
+        if pinged_count >= MIN_SILENT_COUNT and not self._outage.is_active:
+            self._find_outage()
+        for peer, watch in self._watches.items() if self._outage.is_known else ():
+            if peer not in self.suspected and self._outage.concerns_peer(peer):
+                self._check_survival(peer, watch)
         if self._watches:
             self._clock.schedule_tick()
 
@@ -384,6 +406,8 @@ class FailureDetector:
             return
         health.heard_time, health.ignored_time = now, -math.inf
         if (watch := self._watches.get(sender)) is not None:
+            if watch.ping_count and (health.state is MISSING or sender not in self.suspected):
+                self._record_answer(sender, watch)
             interval = timing.compute_ping_interval(now - watch.start_time)
             watch.ping_time = max(now, watch.resume_time) + interval
             watch.suspicion_time = watch.first_ping_time = math.inf
@@ -392,6 +416,43 @@ class FailureDetector:
             has_returned = now < health.return_time + timing.reminder_interval_seconds
             if self._apply_event(sender, HealthEvent.MESSAGE, Mark.SUSPICION_CLEARED):
                 health.is_flapping |= has_returned
+
+    def _is_prompt(self, peer: int) -> bool:
+        """Return whether `peer` is a server whose answers wait behind no long transfer."""
+        return self._is_server(peer) and not self._estimate_queue_seconds(peer)
+
+    def _record_answer(self, peer: int, watch: _Watch) -> None:
+        seconds = self._clock.now - max(watch.first_ping_time, self._upload_end_time)
+        if seconds > self._timing.tick_interval_seconds and self._is_prompt(peer):
+            self._outage.record_answer(seconds)
+
+    def _compute_outage_deadline(self, peer: int, watch: _Watch) -> float:
+        timeout = max(self._outage.timeout_seconds, self.hedge_timeout_seconds)
+        start_time = max(watch.first_ping_time, self._upload_end_time)
+        return start_time + timeout + self.delays.get_delay(peer)
+
+    def _find_outage(self) -> None:
+        known = self.suspected | self._outage.absent
+        watched = [peer for peer in self._watches if peer not in known and self._is_prompt(peer)]
+        deadlines = {p: self._compute_outage_deadline(p, self._watches[p]) for p in watched}
+        if silent := [peer for peer in watched if self._clock.now >= deadlines[peer]]:
+            ping_time = min(self._watches[peer].first_ping_time for peer in silent)
+            answered_count = sum(self.was_heard_since(peer, ping_time) for peer in watched)
+            if self._outage.check_counts(len(silent), answered_count, len(watched)):
+                self._outbox.count_mark(Mark.OUTAGE_FOUND)
+
+    def _check_survival(self, peer: int, watch: _Watch) -> None:
+        """Ping `peer` unless it has survived the outage, and has been told of it."""
+        if not self._is_prompt(peer):
+            return
+        health, start_time = self._table.ensure_record(peer), self._outage.start_time
+        is_unheard = health.heard_time < start_time
+        is_untold = self._outage.is_active and health.outage_time < start_time
+        if is_untold or (is_unheard and not watch.ping_count):
+            health.outage_time = start_time
+            self._ping_watched_peer(peer, watch)
+        if is_unheard and self._clock.check_deadline(self._compute_outage_deadline(peer, watch)):
+            self._apply_event(peer, HealthEvent.OUTAGE_TIMEOUT, Mark.PEER_MISSING)
 
     def _check_path(self, peer: int, has_connection_failed: bool = False) -> None:
         is_needed = has_connection_failed or (

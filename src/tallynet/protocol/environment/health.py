@@ -15,6 +15,7 @@ from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 class HealthState(enum.Enum):
     RESPONSIVE = enum.auto()  # also a peer that has never been addressed
     OVERDUE = enum.auto()  # its work goes to a standby, but no cell closes without its vote
+    MISSING = enum.auto()  # every role passes over it, but no cell closes without its vote
     SUSPECTED = enum.auto()
     EXITED = enum.auto()  # suspected, and its host refuses connections
 
@@ -22,6 +23,7 @@ class HealthState(enum.Enum):
 class HealthEvent(enum.Enum):
     MESSAGE = enum.auto()  # one that counts as a sign of life
     HEDGE_TIMEOUT = enum.auto()
+    OUTAGE_TIMEOUT = enum.auto()  # see outage.py
     PING_TIMEOUT = enum.auto()  # of this peer, or of one that has reported it
     RESET = enum.auto()  # a connection or a dial has failed
     REFUSAL = enum.auto()  # the host has closed the connection, or refused a new one
@@ -29,22 +31,31 @@ class HealthEvent(enum.Enum):
     LISTED = enum.auto()  # a decision lists the peer as reachable
 
 
-RESPONSIVE, OVERDUE, SUSPECTED, EXITED = HealthState
+RESPONSIVE, OVERDUE, MISSING, SUSPECTED, EXITED = HealthState
 
 # An event that a state does not list leaves it unchanged.
 TRANSITIONS: dict[HealthState, dict[HealthEvent, HealthState]] = {
     RESPONSIVE: {
         HealthEvent.HEDGE_TIMEOUT: OVERDUE,
+        HealthEvent.OUTAGE_TIMEOUT: MISSING,
         HealthEvent.PING_TIMEOUT: SUSPECTED,
         HealthEvent.RESET: SUSPECTED,
         HealthEvent.REFUSAL: EXITED,
     },
     OVERDUE: {
         HealthEvent.MESSAGE: RESPONSIVE,
+        HealthEvent.OUTAGE_TIMEOUT: MISSING,
         HealthEvent.PING_TIMEOUT: SUSPECTED,
         HealthEvent.RESET: SUSPECTED,
         HealthEvent.REFUSAL: EXITED,
         HealthEvent.WATCH_END: RESPONSIVE,
+    },
+    MISSING: {
+        HealthEvent.MESSAGE: RESPONSIVE,
+        HealthEvent.PING_TIMEOUT: SUSPECTED,
+        HealthEvent.RESET: SUSPECTED,
+        HealthEvent.REFUSAL: EXITED,
+        HealthEvent.LISTED: RESPONSIVE,
     },
     SUSPECTED: {
         HealthEvent.MESSAGE: RESPONSIVE,
@@ -88,6 +99,7 @@ class PeerHealth:
     failure_time: float = -math.inf  # when a failed connection last confirmed a suspicion
     disconnection: Disconnection | None = None
     sample_time: float | None = None  # of the request whose reply is a round-trip sample
+    outage_time: float = -math.inf  # the start of the last outage in which it was pinged
     # Why its messages may not count; see lagging_peers.py and path_checks.py.
     is_behind: bool = False
     label_expiry: float = -math.inf  # until then, it lacks the labels
@@ -106,7 +118,8 @@ class HealthTable:
         self._records: dict[int, PeerHealth] = {}
         # Indices of the records by their states.
         self.overdue = NO_PEERS
-        self.suspected = NO_PEERS  # includes `exited`
+        self.suspected = NO_PEERS  # includes the next two
+        self.missing = NO_PEERS
         self.exited = NO_PEERS
 
     def get_record(self, peer: int) -> PeerHealth:
@@ -129,10 +142,11 @@ class HealthTable:
         record = self.ensure_record(peer)
         if (state := TRANSITIONS[record.state].get(event)) is None:
             return False
-        was_suspected, is_suspected = peer in self.suspected, state in (SUSPECTED, EXITED)
+        was_suspected, is_suspected = peer in self.suspected, state not in (RESPONSIVE, OVERDUE)
         record.state, peers = state, PeerSet(1 << peer)
         self.overdue = self.overdue | peers if state is OVERDUE else self.overdue - peers
         self.suspected = self.suspected | peers if is_suspected else self.suspected - peers
+        self.missing = self.missing | peers if state is MISSING else self.missing - peers
         self.exited = self.exited | peers if state is EXITED else self.exited - peers
         if was_suspected == is_suspected or event is HealthEvent.LISTED:
             return False
@@ -142,6 +156,6 @@ class HealthTable:
             return True
         record.sample_time, last = None, record.disconnection
         if record.heard_time > -math.inf and (last is None or record.heard_time >= last.time):
-            is_timeout = event is HealthEvent.PING_TIMEOUT
+            is_timeout = event not in (HealthEvent.RESET, HealthEvent.REFUSAL)
             record.disconnection = Disconnection(now, is_timeout, state is EXITED)
         return True

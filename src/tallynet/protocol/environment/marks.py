@@ -6,6 +6,8 @@ import enum
 class Mark(enum.Enum):
     PEER_SUSPECTED = enum.auto()
     PEER_OVERDUE = enum.auto()
+    PEER_MISSING = enum.auto()
+    OUTAGE_FOUND = enum.auto()
     SUSPICION_ADOPTED = enum.auto()
     SUSPICION_CLEARED = enum.auto()
     PATH_CHECKED = enum.auto()

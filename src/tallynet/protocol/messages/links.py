@@ -15,6 +15,7 @@ class Ping(Message, tag=0):
     is_suspected: bool = False
     payload: PingPayload | None = None  # only from the uplink meter
     padding: bytes = b""  # see environment/path_checks.py
+    outage_seconds: Natural = 0  # that remain; see environment/outage.py
 
 
 class Pong(Message, tag=1):
@@ -22,3 +23,4 @@ class Pong(Message, tag=1):
     padding: bytes = b""  # if the ping had any
     lacks_labels: bool = False  # of the last final round, without which the sender has no role
     overload_seconds: Natural = 0  # see environment/transfer_delays.py
+    outage_seconds: Natural = 0

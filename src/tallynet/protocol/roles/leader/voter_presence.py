@@ -123,7 +123,7 @@ class VoterPresence:
     def is_vote_expected(self, missing: PeerSet, voting_time: float) -> bool:
         """Return whether one of the voters `missing` may be running and reachable."""
         detector, members = self._detector, self._epoch.registry.members
-        if missing - detector.suspected:
+        if missing - detector.suspected or (missing - self._unlisted) & detector.missing:
             return True
         # After a partition, more peers follow the first ones. Single peers return all the time.
         returned = self.find_returned_voters(self._timing.close_delay_seconds)
