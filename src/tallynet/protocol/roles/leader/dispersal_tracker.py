@@ -225,6 +225,9 @@ class DispersalTracker:
         unreachable = self._detector.suspected & self._cell.rule.members
         if unreachable == self._unreachable:
             return
+        if self._unreachable - unreachable:  # the holders that return explain the earlier stalls
+            for receipts in self._receipts.values():
+                receipts.stall_count = 0
         self._unreachable = unreachable
         self._placements = self._cell.assign_fragments(unreachable)
         indices = self._fragment_indices.items()
