@@ -13,6 +13,14 @@ from benchmarks.tracing.trace import Round, Trace, measure_messages
 
 VOTE_BYTES = 93_750
 LEAD_SECONDS = 0.3  # of the events before the last submit that a path or a peer's list shows
+STAGES = (  # a title, a message type, and the percentile of its arrivals
+    ("uploaded", "Upload", 90),
+    ("closed", "CellClosed", 95),
+    ("proposed", "RelayRequest.Accept", 0),
+    ("chosen", "Decided", 0),
+    ("p50", "labels", 50),
+    ("p99", "labels", 99),
+)
 
 
 def describe_event(trace: Trace, event: Event) -> str:
@@ -37,14 +45,15 @@ def print_events(trace: Trace, round_: Round, events: list[Event]) -> None:
         print(f"{offset:7.3f} {1e3 * step:+6.0f} ms  {event.peer:5} {describe_event(trace, event)}")
 
 
-def compute_cpu_seconds(trace: Trace, start_time: float, end_time: float) -> list[float]:
-    """Return what each peer has used from its first to its last event of the interval."""
+def compute_cpu_seconds(trace: Trace, round_: Round) -> list[float]:
+    """Return what each peer has used between its events, from the last submit to the p99."""
+    start_time, end_time = round_.last_submit_time, round_.get_labels_event(99).time
     peers = (trace.list_peer_events(peer, start_time, end_time) for peer in trace.events_by_peer)
     return [max(0.0, events[-1].cpu_seconds - events[0].cpu_seconds) for events in peers if events]
 
 
-def print_timeline(trace: Trace, round_: Round) -> None:
-    """For each message type that arrives between the last submit and the p99: when it arrives."""
+def collect_arrivals(trace: Trace, round_: Round) -> tuple[dict[str, list[float]], Counter]:
+    """Return the times and the bytes of each message type, from the last submit to the p99."""
     start_time, end_time = round_.last_submit_time, round_.get_labels_event(99).time
     arrivals, byte_counts = defaultdict(list), Counter()
     for event in trace.list_events(Kind.RECEIVE, start_time, end_time):
@@ -52,11 +61,26 @@ def print_timeline(trace: Trace, round_: Round) -> None:
             arrivals[name].append(event.time - start_time)
             byte_counts[name] += byte_count
     arrivals["labels"] = [event.time - start_time for event in round_.labels]
+    return arrivals, byte_counts
+
+
+def print_stages(trace: Trace, round_: Round) -> None:
+    arrivals, _ = collect_arrivals(trace, round_)
+    stages = [
+        f"{title} {np.percentile(arrivals[name], percentile):.2f}"
+        for title, name, percentile in STAGES
+        if name in arrivals
+    ]
+    print(f"{round_.number}: {' '.join(stages)} CPU {sum(compute_cpu_seconds(trace, round_)):.0f}")
+
+
+def print_timeline(trace: Trace, round_: Round) -> None:
+    arrivals, byte_counts = collect_arrivals(trace, round_)
     print(f"{'':28} {'count':>6} {'KB':>6}  first    p50    p90    p99")
     for name, times in sorted(arrivals.items(), key=lambda item: np.median(item[1])):
         figures = " ".join(f"{time:6.2f}" for time in np.percentile(times, (0, 50, 90, 99)))
         print(f"{name:28} {len(times):6} {byte_counts[name] / 1e3:6.0f} {figures}")
-    cpu_seconds = compute_cpu_seconds(trace, start_time, end_time)
+    cpu_seconds = compute_cpu_seconds(trace, round_)
     print(
         f"CPU ms: all {1e3 * sum(cpu_seconds):.0f}, median {1e3 * np.median(cpu_seconds):.1f}, "
         f"max {1e3 * max(cpu_seconds):.0f}"
@@ -86,6 +110,7 @@ def main() -> None:
     parser.add_argument("trace_directory", type=Path)
     parser.add_argument("--rounds", type=int, nargs="+", help="default: all")
     parser.add_argument("--percentile", type=float, default=99, help="of the peer whose path shows")
+    parser.add_argument("--stages", action="store_true", help="print one line for each round")
     parser.add_argument("--peer", type=int, help="list this peer's events instead")
     parser.add_argument("--untimed-peers", type=Path, help="JSON object: the peers by round")
     arguments = parser.parse_args()
@@ -94,6 +119,9 @@ def main() -> None:
     rounds = trace.list_rounds({int(number): peers for number, peers in untimed.items()})
     for round_, next_round in zip(rounds, [*rounds[1:], None], strict=True):
         if arguments.rounds and round_.number not in arguments.rounds:
+            continue
+        if arguments.stages:
+            print_stages(trace, round_)
             continue
         print(f"\n== round {round_.number}, in seconds from the last submit")
         last_event = round_.get_labels_event(arguments.percentile)

@@ -66,3 +66,23 @@ def test_two_hosts_derive_one_network_and_pass_under_faults(tmp_path):
     assert summary["rounds"][0]["sent_bytes"]["mean"] > 0
     assert summary["coverage"]["tally_reads"] == 6
     assert "TCP payload" in format_summary(summary)
+
+
+def test_trace_shows_the_stages_and_the_path_to_the_labels(tmp_path, monkeypatch):
+    first_port, first_api_port = (reserve_test_ports(5).start for _ in range(2))
+    parameters = "voting_seconds=1 probe_count=500 first_dropout_round=9 kill_round=9"
+    arguments = f"large_fleet --peers 5 --rounds 1 --set {parameters} --secret test --linger 0"
+    arguments += f" --hosts 127.0.0.1 --host-index 0 --first-port {first_port} --time-limit 100"
+    arguments += f" --first-api-port {first_api_port} --tallynet benchmarks/tracing/tallynet"
+    monkeypatch.setenv("TRACE_DIRECTORY", str(tmp_path / "traces"))
+    monkeypatch.chdir(ROOT)
+    command = [sys.executable, "-m", "benchmarks.harness.run", *arguments.split()]
+    subprocess.run([*command, f"--directory={tmp_path / 'run'}"], check=True)
+
+    command = [sys.executable, "-m", "benchmarks.tracing.report", tmp_path / "traces"]
+    stages = subprocess.check_output([*command, "--stages"], text=True).split()
+    report = subprocess.check_output(command, text=True)
+
+    times = [float(stages[stages.index(title) + 1]) for title in ("proposed", "p99")]
+    assert 0 < times[0] <= times[1]
+    assert "StoreFragments" in report and " labels\n" in report
