@@ -60,10 +60,10 @@ TYPES_BY_ROLES = [
         "PhoneAdmitRequest PhoneUploadRequest PhoneUpload PhoneAdmissions"
         " SignatureRequest SignatureReply",
     ),
-    (CELL, "AdmitRequest Upload"),
+    (CELL, "AdmitRequest Upload UploadBase"),
     (
         HOLDERS,
-        "StoreFragments DispersalRequest UploadRequest Receipts Admission"
+        "StoreFragments DispersalRequest UploadRequest Receipts Admission LateVoteNotice"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal"
         " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",

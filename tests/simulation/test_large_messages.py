@@ -10,7 +10,7 @@ from tallynet.protocol.messages.frames import encode_messages
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.tallying import TaskResult
 from tallynet.protocol.placement.task_graph import TaskKind
-from tallynet.protocol.services.dispersal import disperser
+from tallynet.protocol.services.dispersal import fragment_sender
 from tallynet.protocol.services.membership import requested_batches
 from tallynet.protocol.services.membership.removal_batches import RemovalBatches
 from tallynet.protocol.services.tallying import tally_pages
@@ -28,7 +28,7 @@ PEER_COUNT = 50
 @pytest.fixture(autouse=True)
 def scale_limits(monkeypatch):
     monkeypatch.setattr(tally_pages, "MAX_PAGE_ENTRY_COUNT", MAX_FRAME_BYTES // 8)
-    monkeypatch.setattr(disperser, "MAX_MESSAGE_BYTES", MAX_FRAME_BYTES // 8)
+    monkeypatch.setattr(fragment_sender, "MAX_MESSAGE_BYTES", MAX_FRAME_BYTES // 8)
 
 
 def start_fleet(server_count, uplink_kbps=0, **settings):

@@ -24,6 +24,7 @@ from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     CellView,
     DispersalRequest,
+    LateVoteNotice,
     LeaseRenewal,
     LeaseRequest,
     ReceiptRequest,
@@ -32,6 +33,7 @@ from tallynet.protocol.messages.dispersal import (
     SlotFree,
     StoreFragments,
     Upload,
+    UploadBase,
     UploadRequest,
 )
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUpload
@@ -70,6 +72,7 @@ from tallynet.protocol.roles.proposer.proposer import Proposer
 from tallynet.protocol.roles.proposer.recovery import RecoveryPlan
 from tallynet.protocol.roles.proposer.returned_servers import ReturnedServers
 from tallynet.protocol.roles.proposer.tally_timeout import compute_tally_timeout
+from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.roles.voter.uploader import Uploader
 from tallynet.protocol.roles.voter.voter import Voter
 from tallynet.protocol.services.dispersal.disperser import Disperser
@@ -126,6 +129,9 @@ class Attempt:
             bases,
             height_state.reconstruction.add_vote,
         )
+        late_delegates = LateDelegates(
+            environment, detector, disk, history, services.labels, cell, height_state.codec, bases
+        )
         uploader = Uploader(
             environment,
             detector,
@@ -134,6 +140,7 @@ class Attempt:
             height_state.codec,
             self._disperser,
             bases,
+            late_delegates,
             lambda: self.holder.is_voting_ending,
         )
         self.voter = Voter(
@@ -262,6 +269,8 @@ class Attempt:
             Admission: self.voter.handle_admission,
             SlotFree: self.voter.handle_free_slot,
             Upload: cell_routing.handle_upload,
+            UploadBase: self._disperser.handle_base,
+            LateVoteNotice: late_delegates.handle_notice,
             PhoneAdmitRequest: self.cell_leader.handle_phone_request,
             PhoneUpload: self._disperser.handle_phone_upload,
             UploadRequest: cell_routing.handle_upload_request,

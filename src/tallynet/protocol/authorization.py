@@ -269,6 +269,8 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.LeaseRequest: Sender.is_cell_leader,
     dispersal.LeaseRenewal: Sender.is_cell_leader_or_named_voter,
     dispersal.Upload: Sender.is_cell_voter,
+    dispersal.UploadBase: Sender.is_cell_voter,
+    dispersal.LateVoteNotice: Sender.is_cell_leader,
     dispersal.StoreFragments: Sender.is_disperser,
     dispersal.DispersalRequest: Sender.is_cell_leader_or_named_voter,
     dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,

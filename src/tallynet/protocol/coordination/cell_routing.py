@@ -68,7 +68,7 @@ class CellRouting:
         fragments = list(filter(self._quota.reserve_fragment, message.fragments))
         message = StoreFragments(message.height, fragments)
         self._holder.handle_fragments(sender, message)
-        self._disperser.record_fragments(message.fragments)
+        self._disperser.record_fragments(sender, message.fragments)
 
     def handle_dispersal_request(self, sender: int, request: DispersalRequest) -> None:
         if request.voter == self._index:

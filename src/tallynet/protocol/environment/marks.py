@@ -23,6 +23,8 @@ class Mark(enum.Enum):
     VOTE_RELOADED = enum.auto()
     VOTE_UPLOADED_AGAIN = enum.auto()
     DELTA_UPLOAD_DECODED = enum.auto()
+    BASE_SENT_AHEAD = enum.auto()
+    SHARE_TAKEN_OVER = enum.auto()
     VOTE_DISPLACED = enum.auto()
     FRAGMENT_SENT_AGAIN = enum.auto()
     FRAGMENT_REDIRECTED = enum.auto()

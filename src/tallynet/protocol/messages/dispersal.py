@@ -60,6 +60,27 @@ class Admission(AttemptMessage, tag=12):
     is_backup: bool = False
 
 
+class LateVoteNotice(AttemptMessage, tag=130):
+    """Most of the cell has voted and the receiver has not, so the round may wait for its vote."""
+
+    absent: PeerSet  # of the receiver's late delegates
+
+
+class UploadBase(AttemptMessage, tag=131):
+    """The sender's vote of the previous round, as one slice. Its `Upload` will be a revision."""
+
+    vote_id: NewVoteId
+    payload: bytes
+
+
+class Share(NamedTuple):
+    """The fragments `start` to `stop` - 1. The other delegate, `partner`, sends the rest."""
+
+    partner: PeerIndex
+    start: Natural
+    stop: Natural
+
+
 class Upload(AttemptMessage, tag=13):
     """The sender's vote, for the receiver to disperse."""
 
@@ -67,6 +88,7 @@ class Upload(AttemptMessage, tag=13):
     slices: list[bytes]  # those of the cell, or a single one
     # With it, that single one is a revision of that earlier vote of the sender.
     base_id: NewVoteId | None = None
+    share: Share | None = None
 
     @property
     def byte_count(self) -> int:

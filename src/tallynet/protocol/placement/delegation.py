@@ -34,6 +34,7 @@ MAX_BATCHED_SLICE_BYTES = 1_000
 MAX_REPLICATED_VOTE_BYTES = 48_000
 # A delegate keeps 4 bytes a probe of each voter's last vote, so their number is limited.
 MAX_BASES_PER_HOLDER = 32
+PACKET_OVERHEAD_BYTES = 100
 STANDBY_CHOICE_COUNT = 5  # a standby delegate is the fastest of this many holders
 
 
@@ -109,6 +110,36 @@ def iterate_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> It
     nearest = itertools.islice(others, STANDBY_CHOICE_COUNT)
     yield from sorted(nearest, key=lambda h: (h == leader, -get_rate(h).bit_length()))
     yield from others
+
+
+def list_late_delegates(layout: Layout, cell: Cell, height: int, voter: int) -> list[int]:
+    """Return the holders that disperse a late vote sooner than `voter` would, fastest first."""
+    get_rate, leader = layout.placement.get_rate, cell.get_first_leader(height)
+    member = layout.placement.registry.members[voter]
+    min_rate = 0 if needs_delegate(member, cell) else 2 * get_rate(voter)
+    # `iterate_delegates` alternates between high-bandwidth holders and the others.
+    nearest = itertools.islice(
+        iterate_delegates(layout, cell, height, voter), 2 * STANDBY_CHOICE_COUNT
+    )
+    holders = (peer for peer in nearest if peer != leader and get_rate(peer) >= min_rate)
+    return sorted(holders, key=lambda peer: -get_rate(peer).bit_length())[:STANDBY_CHOICE_COUNT]
+
+
+def count_first_share(
+    placement: Placement,
+    cell: Cell,
+    delegates: Sequence[int],
+    fragment_bytes: int,
+    lead_seconds: float,
+) -> int:
+    """Return how many fragments the first of two `delegates` sends, so that both end together.
+
+    It starts `lead_seconds` before the second, and always sends the slices.
+    """
+    kilobits = (fragment_bytes + PACKET_OVERHEAD_BYTES) * 8 / 1000
+    first_seconds, second_seconds = (kilobits / placement.get_rate(peer) for peer in delegates)
+    count = (lead_seconds + len(cell.holders) * second_seconds) / (first_seconds + second_seconds)
+    return min(max(cell.slice_count, round(count)), len(cell.holders))
 
 
 def _replace_delegates(

@@ -47,6 +47,7 @@ from tallynet.protocol.replication.role_requests import RoleRequests
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
+from tallynet.protocol.roles.leader.late_voters import LateVoterNotifier
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.protocol.roles.leader.progress_announcer import ProgressAnnouncer
@@ -93,6 +94,7 @@ class CellLeader:
             environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
         )
         self._presence = VoterPresence(environment, detector, epoch, cell, leases, is_restarted)
+        self._late_voters = LateVoterNotifier(environment, detector, epoch, cell)
         self._predecessors = PredecessorWatch(
             environment, detector, cell.iterate_leaders(epoch.height)
         )
@@ -253,6 +255,7 @@ class CellLeader:
             self._answer_claims()
             self._propose_entry()
             self._start_next_batch()
+            self._late_voters.notify_voters(missing, self._voting_time)
 
     def _has_stale_suspicions(self) -> bool:
         """Return whether this peer has just taken the role, perhaps only for a healed partition."""

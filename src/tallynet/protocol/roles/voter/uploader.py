@@ -13,10 +13,12 @@ from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
+    Share,
     Upload,
     UploadRequest,
 )
 from tallynet.protocol.placement.delegation import (
+    count_first_share,
     is_replicated,
     is_worth_batching,
     iterate_delegates,
@@ -29,6 +31,7 @@ from tallynet.protocol.placement.placement import (
     has_low_bandwidth,
 )
 from tallynet.protocol.records.cell_log import VoteId
+from tallynet.protocol.roles.voter.late_delegates import LateDelegates
 from tallynet.protocol.services.dispersal.disperser import Disperser
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
@@ -52,6 +55,7 @@ class Uploader:
         codec: VectorCodec,
         disperser: Disperser,
         bases: UploadBases,
+        late_delegates: LateDelegates,
         is_voting_ending: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
@@ -65,6 +69,8 @@ class Uploader:
         self._codec = codec
         self._disperser = disperser
         self._bases = bases
+        self._late_delegates = late_delegates
+        self._pair: list[int] = []  # of late delegates, as of the first upload
         self._is_voting_ending = is_voting_ending
         self._delegate: int | None = None  # has been sent the vote
         self._arrival_time = math.inf  # of that upload, at the latest
@@ -83,6 +89,10 @@ class Uploader:
         """Whether this peer has failed to disperse its vote, and no reachable delegate is left."""
         return self._delegate == self._index and self._index in self._failed_delegates
 
+    @property
+    def is_late(self) -> bool:
+        return bool(self._late_delegates.list_delegates())
+
     def ensure_upload(self, vote_id: VoteId, slices: list[bytes], vector: Vector | None) -> None:
         """Upload the vote, unless a reachable delegate has it. Repeat the call on every tick."""
         # Another upload costs another dispersal, so only a small vote is hedged, and not often.
@@ -93,6 +103,8 @@ class Uploader:
         if not self._upload_count:
             self._upload_time = self._clock.now
             if is_hedged:
+                self._pair = self._late_delegates.list_delegates()
+            if is_hedged and not self._pair:
                 self._probe_standby(is_small)
         candidates = self._iterate_delegates(is_small)
         delegate = self._detector.select_peer(candidates, self._upload_time if is_hedged else None)
@@ -113,8 +125,7 @@ class Uploader:
             assert delegate is not None
             self._bases.remove_base((self._index, self._delegate))
         self._delegate = delegate
-        upload = self._encode_upload(delegate, Upload(self._height, vote_id, slices), vector)
-        self._outbox.send_message(delegate, upload)
+        upload = self._send_upload(delegate, Upload(self._height, vote_id, slices), vector)
         # A ping to the delegate waits behind the upload. The link may be slower than its hint, so
         # the ping delay doubles with each upload.
         seconds = estimate_upload_seconds(self._member, upload.byte_count)
@@ -124,6 +135,10 @@ class Uploader:
             self._arrival_time = self._clock.now + ping_delay_seconds
         self._full_upload_delegate = delegate if upload.base_id is None else None
         self._upload_count += 1
+
+    def prepare_upload(self) -> None:
+        """Call it on every check while this peer has no vote."""
+        self._late_delegates.prepare_delegates()
 
     def list_first_delegates(self) -> list[int]:
         """Return the delegate of a small vote, and its standby."""
@@ -149,11 +164,34 @@ class Uploader:
             self._outbox.send_message(delegate, request)
 
     def handle_upload_request(self, sender: int, request: UploadRequest) -> None:
-        if sender == self._delegate and not request.is_own:
+        if request.is_own:
+            return
+        self._bases.remove_base((self._index, sender))
+        if sender == self._delegate:
             self._outbox.count_mark(Mark.VOTE_UPLOADED_AGAIN)
-            self._bases.remove_base((self._index, sender))
             self._delegate = None
             self._clock.schedule_check(self._clock.now)
+
+    def _send_upload(self, delegate: int, full_upload: Upload, vector: Vector | None) -> Upload:
+        """Return the form that `delegate` gets. A late vote also goes to its partner."""
+        upload, pair = self._encode_upload(delegate, full_upload, vector), self._pair
+        seconds = estimate_upload_seconds(self._member, upload.byte_count)
+        is_shared = not self._upload_count and len(pair) == 2 and delegate == pair[0]
+        if is_shared and seconds < self._detector.hedge_timeout_seconds:
+            copy = self._encode_upload(pair[1], full_upload, vector)
+            seconds = estimate_upload_seconds(self._member, copy.byte_count)
+            fragment_bytes = max(map(len, full_upload.slices))
+            count = count_first_share(
+                self._layout.placement, self._cell, pair, fragment_bytes, seconds
+            )
+            share = Share(delegate, count, len(self._cell.holders))
+            self._outbox.send_message(delegate, replace(upload, share=Share(pair[1], 0, count)))
+            self._outbox.send_message(pair[1], replace(copy, share=share))
+        else:
+            self._outbox.send_message(delegate, upload)
+        for peer in pair:
+            self._outbox.send_trailer(peer)
+        return upload
 
     def _encode_upload(self, delegate: int, upload: Upload, vector: Vector | None) -> Upload:
         if delegate == self._index or vector is None or not uses_bases(self._member, self._cell):
@@ -193,6 +231,7 @@ class Uploader:
             yield self._delegate
         if self._fallback is not None:
             yield self._fallback
+        yield from (peer for peer in self._pair if peer not in self._failed_delegates)
         candidates = iterate_delegates(self._layout, self._cell, self._height, self._index)
         delegates = (peer for peer in candidates if peer not in self._failed_delegates)
         if needs_delegate(self._member, self._cell) or self._index in self._failed_delegates:

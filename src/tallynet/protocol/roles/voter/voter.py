@@ -224,6 +224,8 @@ class Voter:
 
     def check_timeouts(self) -> None:
         """Must be called only once the peer has caught up."""
+        if self.state == "none":
+            self._uploader.prepare_upload()
         if self._saved is None or self.is_listed:
             return
         height = self._epoch.height
@@ -282,6 +284,8 @@ class Voter:
                 is_slot_unknown=not self._may_upload(digest),
             )
             self._outbox.send_message(leader, request)
+            if self._uploader.is_late:
+                self._outbox.send_trailer(leader)
 
     def _is_request_suspended(self) -> bool:
         """An answered voter asks again only rarely, in case no other peer wakes a new leader."""

@@ -3,12 +3,13 @@
 The fragment of an absent holder also goes to a substitute, and each slice to its standby. When a
 whole cell votes at once, votes are batched instead, and standbys get nothing: the links are busy,
 and the round is too short for a loss to be likely.
+
+Two delegates get each late vote. Each sends a share of the fragments, and also the other share
+unless it soon hears from its *partner*. See journal/decisions/late-votes.md.
 """
 
-import itertools
 import math
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Mapping
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
@@ -21,8 +22,9 @@ from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import (
     DispersalRequest,
     Fragment,
-    StoreFragments,
+    Share,
     Upload,
+    UploadBase,
     UploadRequest,
 )
 from tallynet.protocol.messages.gateway import PhoneUpload
@@ -33,50 +35,32 @@ from tallynet.protocol.placement.delegation import (
     uses_bases,
 )
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.placement import MAX_KBPS, has_low_bandwidth
+from tallynet.protocol.placement.placement import estimate_upload_seconds
 from tallynet.protocol.records.cell_log import VoteId
 from tallynet.protocol.records.serialization import RemoteProtocolError
+from tallynet.protocol.services.dispersal.fragment_sender import Dispersal, FragmentSender
 from tallynet.protocol.services.dispersal.upload_bases import UploadBases
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.erasure import encode_fragments
 
-# Fragments go out over many connections at once, so TCP's congestion control does not limit their
-# sum. Dispersal is therefore paced by the registered uplink rate, and runs ahead of the link by at
-# most one burst. See journal/decisions/dispersal.md.
-BURST_BYTES = 48_000
-BURST_SECONDS = 0.25
-# TCP repeats the last of several segments after two round trips (a tail loss probe), so large
-# fragments must not queue for longer than one. A short burst costs more wake-ups.
-LARGE_FRAGMENT_BURST_SECONDS = 0.05
-# The share of the rate for messages. The rest is for the headers of further segments, and for the
-# acknowledgements and receipts of the fragments that arrive meanwhile.
-UPLINK_SHARE = 0.88
-PACKET_OVERHEAD_BYTES = 100
-# A connection sends only this much at once. TCP paces the rest of a longer message by itself.
-INITIAL_WINDOW_BYTES = 14_600
-# The queue for a holder grows with the voters. A message ends with the fragment that reaches this.
-MAX_MESSAGE_BYTES = 2**20
+# A delegate waits this share of its hedge timeout, about one round trip, for its partner to start.
+TAKEOVER_TIMEOUT_SHARE = 1 / 3
 
 
-@dataclass(eq=False)
-class _Dispersal:
-    voter: int
-    vote_id: VoteId
-    fragments: list[bytes]
-    queued_count: int = 0
-    sent_time: float = -math.inf  # when its last fragment has left the uplink, by the hint
-    copies: set[tuple[int, int]] = field(default_factory=set)  # (fragment index, other holder)
+class _Takeover(NamedTuple):
+    time: float
+    partner: int
+    dispersal: Dispersal
+    indices: list[int]  # of the partner's fragments
 
 
-# By holder, in the order of sending: the fragments, by index, that it gets in one message.
-_Queue = dict[int, list[tuple[_Dispersal, int]]]
-
-
-class _Transmission(NamedTuple):
-    expiry: float
-    holder: int
-    session: int
-    message: StoreFragments
+@lru_cache(maxsize=2)
+def _list_substitutes(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
+    """Return (fragment index, other holder) for each holder that is absent."""
+    if not absent or 2 * len(absent) >= len(cell.holders):  # then the cell admits nothing
+        return []
+    assigned = cell.assign_fragments(absent).items()
+    return [(index, holder) for index, holder in assigned if cell.holders[index] in absent]
 
 
 @lru_cache(maxsize=2)
@@ -88,16 +72,6 @@ def _list_replicas(cell: Cell, absent: PeerSet) -> list[tuple[int, int]]:
         for holder in cell.list_slice_holders(index, absent)
         if holder != cell.holders[index]
     ]
-
-
-def _take_message(queue: _Queue, max_bytes: int) -> tuple[int, list[tuple[_Dispersal, int]]]:
-    """Remove the fragments of one message. Any others for its holder move to the queue's end."""
-    items = queue.pop(holder := next(iter(queue)))
-    sizes = itertools.accumulate(len(dispersal.fragments[index]) for dispersal, index in items)
-    count = 1 + sum(1 for _ in itertools.takewhile(max_bytes.__gt__, sizes))
-    if count < len(items):
-        queue[holder] = items[count:]
-    return holder, items[:count]
 
 
 class Disperser:
@@ -121,14 +95,13 @@ class Disperser:
         self._cell = cell
         self._codec = codec
         self._bases = bases
-        self._dispersals: dict[int, _Dispersal] = {}  # by voter
+        self._dispersals: dict[int, Dispersal] = {}  # by voter
         self._absent = NO_PEERS  # according to the cell's leader
         self._burst_end_time = math.inf  # finite once a vote of the cell has been seen
-        self._batch: list[_Dispersal] = []  # not queued yet
-        self._queue: _Queue = {}
-        self._replica_queue: _Queue = {}  # an admission does not wait for it
-        self._transmissions: list[_Transmission] = []  # the recent ones
-        self._idle_time = -math.inf  # when the uplink has sent all earlier fragments, by the hint
+        self._batch: list[Dispersal] = []  # not queued yet
+        self._sender = FragmentSender(environment, detector, epoch)
+        self._takeovers: list[_Takeover] = []
+        self._dispersed_by: set[tuple[int, int]] = set()  # (sender, voter) of the fragments here
 
     @cached_property
     def delegates(self) -> Mapping[int, int]:
@@ -143,10 +116,7 @@ class Disperser:
 
     @property
     def is_idle(self) -> bool:
-        return (
-            not (self._batch or self._queue or self._replica_queue)
-            and self._clock.now >= self._idle_time
-        )
+        return not self._batch and self._sender.is_idle
 
     @property
     def voters(self) -> list[int]:
@@ -156,9 +126,10 @@ class Disperser:
     def set_absent_peers(self, absent: PeerSet) -> None:
         self._absent = absent
 
-    def record_fragments(self, fragments: list[Fragment]) -> None:
+    def record_fragments(self, sender: int, fragments: list[Fragment]) -> None:
         """Their votes are dispersed already, so a batch does not wait for them."""
         self._record_voting()
+        self._dispersed_by.update((sender, fragment.voter) for fragment in fragments)
         if self._expected_voters:
             self._expected_voters.difference_update(fragment.voter for fragment in fragments)
             if self._batch and not self._expected_voters:
@@ -166,13 +137,7 @@ class Disperser:
                 self.check_timeouts()
 
     def disperse_vote(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> None:
-        self._record_voting()
-        if voter != self._index:  # its own vote is on its disk, and has not been checked
-            self._on_vote(voter, vote_id, slices)
-        dispersal = _Dispersal(voter, vote_id, encode_fragments(slices, len(self._cell.holders)))
-        self._dispersals[voter] = dispersal
-        self._batch.append(dispersal)
-        self._expected_voters.discard(voter)
+        self._batch.append(self._create_dispersal(voter, vote_id, slices))
         if not (self._expected_voters and is_worth_batching(slices)):
             self._queue_batch()
         self.check_timeouts()
@@ -180,10 +145,28 @@ class Disperser:
     def handle_upload(self, sender: int, upload: Upload) -> None:
         if (previous := self._dispersals.get(sender)) is not None and self._is_queued(previous):
             return  # this bounds the queue; the leader asks for a vote that does not arrive
-        if upload.base_id is None:
-            self._handle_full_upload(sender, upload)
-        else:
-            self._handle_delta_upload(sender, upload)
+        if (share := upload.share) is not None:
+            self._check_share(share)
+        decode = self._decode_full_upload if upload.base_id is None else self._decode_revision
+        if (slices := decode(sender, upload)) is None:
+            return
+        if share is None:
+            self.disperse_vote(sender, upload.vote_id, slices)
+            return
+        dispersal = self._create_dispersal(sender, upload.vote_id, slices)
+        dispersal.is_late = True
+        delay = TAKEOVER_TIMEOUT_SHARE * self._detector.hedge_timeout_seconds
+        if not share.start:  # the partner's copy follows this one
+            member = self._epoch.registry.members[sender]
+            delay += estimate_upload_seconds(member, upload.byte_count)
+        self._start_share(dispersal, share, delay)
+        self.check_timeouts()
+
+    def handle_base(self, sender: int, base: UploadBase) -> None:
+        if not uses_bases(self._epoch.registry.members[sender], self._cell):
+            raise RemoteProtocolError(f"cell {self._cell.index} keeps no base of peer {sender}")
+        if (vector := decode_vote(self._codec, [base.payload], base.vote_id)) is not None:
+            self._bases.add_previous_vote((sender, self._index), base.vote_id, vector)
 
     def handle_phone_upload(self, gateway: int, upload: PhoneUpload) -> None:
         voter, vote_id, cell = upload.voter, upload.vote_id, self._cell
@@ -196,7 +179,13 @@ class Disperser:
             return
         self.disperse_vote(voter, vote_id, upload.slices)
 
-    def _handle_full_upload(self, sender: int, upload: Upload) -> None:
+    def _check_share(self, share: Share) -> None:
+        holders = self._cell.rule.members
+        is_pair = share.partner in holders and self._index in holders
+        if not (is_pair and share.start <= share.stop <= len(holders)):
+            raise RemoteProtocolError(f"{share} does not fit cell {self._cell.index}")
+
+    def _decode_full_upload(self, sender: int, upload: Upload) -> list[bytes] | None:
         if len(upload.slices) not in (1, self._cell.slice_count):
             raise RemoteProtocolError(f"the upload does not fit cell {self._cell.index}")
         slices = upload.slices
@@ -204,7 +193,7 @@ class Disperser:
             # An admitted vote that no holder can count would cost the attempt.
             if (vector := decode_vote(self._codec, upload.slices, upload.vote_id)) is None:
                 self._outbox.count_mark(Mark.UPLOAD_REFUSED)
-                return
+                return None
             member = self._epoch.registry.members[sender]
             # The parity of an intermittent voter's own encoding might not match another one.
             if member.is_intermittent or len(slices) != self._cell.slice_count:
@@ -212,17 +201,16 @@ class Disperser:
             if uses_bases(member, self._cell):
                 route = (sender, self._index)
                 self._bases.add_base(route, self._epoch.height, upload.vote_id, vector)
-        self.disperse_vote(sender, upload.vote_id, slices)
+        return slices
 
-    def _handle_delta_upload(self, sender: int, upload: Upload) -> None:
+    def _decode_revision(self, sender: int, upload: Upload) -> list[bytes] | None:
         route, height = (sender, self._index), self._epoch.height
         if (vector := self._bases.decode_upload(route, self._codec, upload)) is None:
             self._outbox.send_message(sender, UploadRequest(height))
-            return
+            return None
         self._outbox.count_mark(Mark.DELTA_UPLOAD_DECODED)
         self._bases.add_base(route, height, upload.vote_id, vector)
-        slices = self._codec.encode_slices(vector, self._cell.slice_count)
-        self.disperse_vote(sender, upload.vote_id, slices)
+        return self._codec.encode_slices(vector, self._cell.slice_count)
 
     def handle_request(self, sender: int, request: DispersalRequest) -> None:
         holders = self._cell.holders
@@ -241,108 +229,75 @@ class Disperser:
                 raise RemoteProtocolError(
                     f"fragment_index {fragment_index} or holder {holder} is not in the cell"
                 )
-            if holder != holders[fragment_index] and self._queue_copy(
+            if holder != holders[fragment_index] and self._sender.queue_copy(
                 dispersal, fragment_index, holder
             ):
                 self._outbox.count_mark(Mark.FRAGMENT_REDIRECTED)
             elif is_settled:
                 self._outbox.count_mark(Mark.FRAGMENT_SENT_AGAIN)
-                self._queue_fragment(dispersal, fragment_index, holder)
+                self._sender.queue_fragment(dispersal, fragment_index, holder)
         self.check_timeouts()
 
     def check_timeouts(self) -> None:
         if self._batch and self._clock.check_deadline(self._burst_end_time):
             self._queue_batch()
-        if self._transmissions:
-            self._repeat_lost_messages()
-        if self._queue or self._replica_queue:
-            self._send_fragments()
+        if self._takeovers:
+            self._check_takeovers()
+        self._sender.check_timeouts()
 
-    def _is_queued(self, dispersal: _Dispersal) -> bool:
+    def _create_dispersal(self, voter: int, vote_id: VoteId, slices: list[bytes]) -> Dispersal:
+        self._record_voting()
+        if voter != self._index:  # its own vote is on its disk, and has not been checked
+            self._on_vote(voter, vote_id, slices)
+        dispersal = Dispersal(voter, vote_id, encode_fragments(slices, len(self._cell.holders)))
+        self._dispersals[voter] = dispersal
+        self._expected_voters.discard(voter)
+        return dispersal
+
+    def _is_queued(self, dispersal: Dispersal) -> bool:
         return bool(dispersal.queued_count) or dispersal in self._batch
 
     def _record_voting(self) -> None:
         if self._burst_end_time == math.inf:
             self._burst_end_time = self._clock.now + self._timing.burst_window_seconds
 
-    def _repeat_lost_messages(self) -> None:
-        """A connection that the other side has dropped fails at its first use, so send again."""
-        transmissions, self._transmissions = self._transmissions, []
-        for item in transmissions:
-            if self._clock.now > item.expiry:
-                continue
-            if self._detector.get_session(item.holder) == item.session:
-                self._transmissions.append(item)
-            else:
-                self._outbox.send_message(item.holder, item.message)
-
     def _queue_batch(self) -> None:
-        cell, batch, self._batch = self._cell, self._batch, []
-        absent = (self._absent | self._detector.suspected) & cell.rule.members
-        copies = []
-        if absent and 2 * len(absent) < len(cell.holders):  # otherwise the cell admits nothing
-            assigned = cell.assign_fragments(absent).items()
-            copies = [
-                (index, holder) for index, holder in assigned if cell.holders[index] in absent
-            ]
-        replicas = []
-        if self._clock.now > self._burst_end_time + self._timing.tick_interval_seconds:
-            replicas = _list_replicas(cell, absent)
+        batch, self._batch = self._batch, []
         for dispersal in batch:
-            for fragment_index, holder in enumerate(cell.holders):
-                self._queue_fragment(dispersal, fragment_index, holder)
-            for fragment_index, holder in copies:
-                self._queue_copy(dispersal, fragment_index, holder)
-            if is_replicated(len(dispersal.fragments[-1]), cell.slice_count):
-                for fragment_index, holder in replicas:
-                    self._queue_copy(dispersal, fragment_index, holder, is_replica=True)
+            self._queue_fragments(dispersal, range(len(self._cell.holders)))
 
-    def _queue_copy(
-        self, dispersal: _Dispersal, fragment_index: int, holder: int, is_replica: bool = False
-    ) -> bool:
-        """Queue a fragment for another holder than its own. Return False if that has been done."""
-        if is_new := (fragment_index, holder) not in dispersal.copies:
-            dispersal.copies.add((fragment_index, holder))
-            self._queue_fragment(dispersal, fragment_index, holder, is_replica)
-        return is_new
+    def _start_share(self, dispersal: Dispersal, share: Share, delay_seconds: float) -> None:
+        """Send the partner's own fragment first: it shows that this peer sends its share."""
+        holders = self._cell.holders
+        first_indices = holders.index(share.partner), holders.index(self._index)
+        indices = dict.fromkeys([*first_indices, *range(share.start, share.stop)])
+        self._queue_fragments(dispersal, indices.keys())
+        other_indices = [index for index in range(len(holders)) if index not in indices]
+        time = self._clock.now + delay_seconds
+        self._takeovers.append(_Takeover(time, share.partner, dispersal, other_indices))
 
-    def _queue_fragment(
-        self, dispersal: _Dispersal, fragment_index: int, holder: int, is_replica: bool = False
-    ) -> None:
-        dispersal.queued_count += 1
-        queue = self._replica_queue if is_replica else self._queue
-        queue.setdefault(holder, []).append((dispersal, fragment_index))
+    def _check_takeovers(self) -> None:
+        takeovers, self._takeovers = self._takeovers, []
+        for item in takeovers:
+            if (item.partner, item.dispersal.voter) in self._dispersed_by:
+                continue
+            if item.partner in self._detector.suspected or self._clock.check_deadline(item.time):
+                self._outbox.count_mark(Mark.SHARE_TAKEN_OVER)
+                self._queue_fragments(item.dispersal, item.indices)
+            else:
+                self._takeovers.append(item)
 
-    def _send_fragments(self) -> None:
-        now = self._clock.now
-        kbps = (member := self._epoch.registry.members[self._index]).uplink_kbps
-        # Left to TCP, the fragments would delay a thin uplink's receipts and pongs by minutes.
-        is_thin = has_low_bandwidth(member)
-        max_bytes = INITIAL_WINDOW_BYTES if is_thin else MAX_MESSAGE_BYTES
-        # A measurement of `MAX_KBPS` is only a lower bound.
-        seconds_per_byte = 0 if kbps in (0, MAX_KBPS) else 8 / 1000 / UPLINK_SHARE / kbps
-        burst_seconds = LARGE_FRAGMENT_BURST_SECONDS
-        if is_worth_batching(
-            [d.fragments[i] for d, i in next(iter((self._queue or self._replica_queue).values()))]
-        ):
-            burst_seconds = max(BURST_SECONDS, BURST_BYTES * seconds_per_byte)
-        self._idle_time = max(self._idle_time, now)
-        while (
-            queue := self._queue or self._replica_queue
-        ) and self._idle_time < now + burst_seconds:
-            holder, items = _take_message(queue, max_bytes)
-            fragments = [Fragment(d.voter, d.vote_id, i, d.fragments[i]) for d, i in items]
-            message = StoreFragments(self._epoch.height, fragments)
-            self._outbox.send_message(holder, message)
-            if holder not in self._detector.suspected:
-                expiry = now + self._detector.hedge_timeout_seconds
-                session = self._detector.get_session(holder)
-                self._transmissions.append(_Transmission(expiry, holder, session, message))
-            byte_count = PACKET_OVERHEAD_BYTES + sum(len(fragment.data) for fragment in fragments)
-            paced_bytes = byte_count if is_thin else min(byte_count, INITIAL_WINDOW_BYTES)
-            self._idle_time += paced_bytes * seconds_per_byte
-            for dispersal, _ in items:
-                dispersal.queued_count -= 1
-                dispersal.sent_time = self._idle_time
-        if queue:
-            self._clock.schedule_check(self._idle_time - burst_seconds / 2)
+    def _queue_fragments(self, dispersal: Dispersal, indices: Collection[int]) -> None:
+        """Whoever sends the last fragment also sends the standbys their slices."""
+        cell, sender = self._cell, self._sender
+        absent = (self._absent | self._detector.suspected) & cell.rule.members
+        for index in indices:
+            sender.queue_fragment(dispersal, index, cell.holders[index])
+        for index, holder in _list_substitutes(cell, absent):
+            if index in indices:
+                sender.queue_copy(dispersal, index, holder)
+        is_burst = self._clock.now <= self._burst_end_time + self._timing.tick_interval_seconds
+        is_small = is_replicated(len(dispersal.fragments[-1]), cell.slice_count)
+        if len(cell.holders) - 1 in indices and is_small and not is_burst:
+            for index, holder in _list_replicas(cell, absent):
+                sender.queue_copy(dispersal, index, holder, is_replica=True)

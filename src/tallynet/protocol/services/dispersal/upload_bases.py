@@ -37,12 +37,26 @@ class UploadBases:
         self._round_number = history.epoch.round_number
         self._expiry = math.inf  # of the bases of final rounds
         self._bases: dict[tuple[int, int], _Base] = {}  # by (voter, delegate)
+        self.is_revision_useful = True  # for this peer's last vote that had a base
         self._sessions: dict[tuple[int, int], int] = {}  # by route of this peer's own votes
 
     def add_base(
         self, route: tuple[int, int], height: int, vote_id: VoteId, vector: Vector
     ) -> None:
         self._bases[route] = _Base(height, vote_id, vector)
+
+    def add_previous_vote(self, route: tuple[int, int], vote_id: VoteId, vector: Vector) -> None:
+        """Add a base that was sent ahead. It expires like an upload of the last final round."""
+        if (
+            base := self._bases.get(route)
+        ) is None or base.height < self._history.epoch.round_height:
+            self.add_base(route, self._history.epoch.round_height - 1, vote_id, vector)
+            if not self._clock.now < self._expiry < math.inf:
+                self._expiry = self._clock.now + RETENTION_SECONDS
+            self._clock.schedule_check(self._expiry)
+
+    def has_base(self, route: tuple[int, int]) -> bool:
+        return route in self._bases
 
     def check_session(self, route: tuple[int, int], session: int) -> None:
         """Drop the base if the connection has failed since: the delegate may have restarted."""
@@ -69,7 +83,9 @@ class UploadBases:
     ) -> Upload:
         """Return the shortest form of `upload`, which has the slices of `vector`."""
         base, byte_count = self._bases.get(route), upload.byte_count
-        if base is not None and is_closer_than_labels(codec, vector, base.vector):
+        if base is not None:
+            self.is_revision_useful = is_closer_than_labels(codec, vector, base.vector)
+        if base is not None and self.is_revision_useful:
             payload = encode_revision(codec, vector, base.vector)
             other = replace(upload, slices=[payload], base_id=base.vote_id)
         elif codec.reference is not None and 2 * byte_count < codec.packed_size:
