@@ -51,7 +51,7 @@ TYPES_BY_ROLES = [
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
         " InputLost RelayRequest RelayChunk RelayReply"
-        " RemovalReply FragmentsReply TaskRequest"
+        " RemovalReply FragmentsReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
         " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
     ),
@@ -65,7 +65,7 @@ TYPES_BY_ROLES = [
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission LateVoteNotice"
         " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
-        " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal"
+        " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
         " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
     ),
 ]

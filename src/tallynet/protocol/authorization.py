@@ -13,7 +13,7 @@ from typing import Any
 from tallynet.protocol.chain.current_keepers import get_current_keepers
 from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
-from tallynet.protocol.chain.tally_plan import find_tally_plan
+from tallynet.protocol.chain.tally_plan import TallyPlan, find_tally_plan
 from tallynet.protocol.chain.trust import Trust
 from tallynet.protocol.genesis import Genesis
 from tallynet.protocol.messages import (
@@ -32,6 +32,7 @@ from tallynet.protocol.messages import (
 from tallynet.protocol.messages.base import Message, TallyMessage
 from tallynet.protocol.phone_authorization import MAX_OWN_REQUEST_LEVEL, PHONE_RULES, Phone
 from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.keyring import Keyring
 from tallynet.protocol.records.permission import TallyPermission
@@ -202,6 +203,14 @@ class Sender:
             return False
         return self.index in plan.iterate_executors(message.edge.task)
 
+    def is_slice_holder(self, message: tallying.CountIncrement) -> bool:
+        plan, edge = self._find_streaming_plan(message.edge), message.edge
+        return plan is not None and self.index in plan.iterate_executors(edge.task)
+
+    def is_count_consumer(self, message: tallying.IncrementRequest) -> bool:
+        plan = self._find_streaming_plan(message.edge)
+        return plan is not None and plan.is_consumer(self.index, message.edge)
+
     def is_consumer_or_reader(self, message: tallying.TaskRequest) -> bool:
         """A reader gets only complete tallies, of a final round, and with any needed permission."""
         authorizer, edge, permission = self._authorizer, message.edge, message.permission
@@ -231,6 +240,11 @@ class Sender:
             or (is_own and authorizer.is_tally_permitted(number, permission))
             or bool(get_current_keepers(chain).get_indices(self.index, message.blob_hash))
         )
+
+    def _find_streaming_plan(self, edge: Edge) -> TallyPlan | None:
+        plan = find_tally_plan(self._authorizer.chain, self._epoch, None)
+        is_valid = plan is not None and plan.is_current and plan.is_valid_edge(edge)
+        return plan if is_valid and edge.task.stage == 0 else None
 
     def _is_custodian_of(self, voter: int) -> bool:
         return self.index == voter or self._custody.is_custodian(self.index, voter)
@@ -315,4 +329,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     tallying.TaskRequest: Sender.is_consumer_or_reader,
     tallying.TaskResult: Sender.is_executor,
     tallying.TaskRefusal: Sender.is_executor,
+    tallying.CountIncrement: Sender.is_slice_holder,
+    tallying.IncrementRequest: Sender.is_count_consumer,
 }

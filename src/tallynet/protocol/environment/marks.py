@@ -45,6 +45,7 @@ class Mark(enum.Enum):
     STANDBY_COUNTED = enum.auto()
     COUNT_STREAMED = enum.auto()
     INCREMENT_MISSED = enum.auto()
+    SPECULATION_FAILED = enum.auto()
     SLICE_PULLED = enum.auto()
     RECEIPTS_MISMATCHED = enum.auto()
     TASK_SUBSTITUTED = enum.auto()

@@ -40,7 +40,7 @@ class TaskRequest(TallyMessage, tag=42):
     permission: TallyPermission | None = None  # of the read that causes the request
     row_offset: Natural = 0  # the number of rows of `edge` that the sender has received
     batch_checksum: BatchChecksum = None
-    lacks_base: bool = False  # the sender has got the last increment, but not an earlier one
+    allows_speculation: bool = False  # see `TaskRunner.end_speculation`
 
 
 class TaskResult(TallyMessage, tag=43):
@@ -52,9 +52,26 @@ class TaskResult(TallyMessage, tag=43):
     # The start and stop probe of `payload`, if it is one page of a tally; see tally_pages.py.
     page: tuple[Natural, Natural] | None = None
     batch_checksum: BatchChecksum = None
-    # With either field, `payload` and `voter_count` are of one increment; see count_stream.py.
-    base_checksum: Natural | None = None  # of the votes of the earlier increments
-    is_provisional: bool = False  # `closed_set_checksum` names only the votes so far
+    is_speculative: bool = False  # it may count a closing entry that is not committed
+
+
+class CountIncrement(TallyMessage, tag=140):
+    """The tally of consecutive votes of a cell's log; see count_stream.py."""
+
+    edge: Edge
+    base_checksum: Natural  # of the votes before these
+    checksum: Natural  # of the votes up to the last of these
+    vote_count: Natural = 0
+    payload: bytes = b""
+    is_last: bool = False  # the votes end with a closing entry, which may not be committed
+
+
+class IncrementRequest(TallyMessage, tag=141):
+    """Answers a `CountIncrement` whose base is missing, with the votes that the sender has."""
+
+    edge: Edge
+    vote_count: Natural
+    checksum: Natural
 
 
 class TaskRefusal(TallyMessage, tag=61):

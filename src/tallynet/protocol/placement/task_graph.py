@@ -237,14 +237,21 @@ class TaskGraph:
         """Return the complete tally of exactly the given probes. The edges ascend by probe."""
         return self._list_edges(self._tally_stage, 0, start, stop)
 
+    def list_cells(self, task: Task) -> range:
+        """Return the indices of the cells whose votes the output of `task` counts."""
+        if self.get_kind(task) not in CELL_KINDS:
+            return range(len(self._layout.cells))
+        start, stop = task.group, task.group + 1
+        for item in self._stages[task.stage : 0 : -1]:
+            start, stop = item.group_bounds[start], item.group_bounds[stop]
+        return range(start, stop)
+
     def _has_cells(self, stage: int, group: int) -> bool:
         """Return whether the tasks of that group have anything to count."""
         if self._cells is None or self._stages[stage].kind not in CELL_KINDS:
             return True
-        start, stop = group, group + 1
-        for item in self._stages[stage:0:-1]:
-            start, stop = item.group_bounds[start], item.group_bounds[stop]
-        return bool(self._cells & PeerSet.from_range(start, stop))
+        cells = self.list_cells(Task(stage, group, 0))
+        return bool(self._cells & PeerSet.from_range(cells.start, cells.stop))
 
     def _list_edges(self, stage: int, group: int, start: int, stop: int) -> list[Edge]:
         bounds = self._stages[stage].part_bounds

@@ -73,6 +73,11 @@ class Holder:
     def is_voting_ending(self) -> bool:
         return 100 * self._reporter.awaited_count <= FINAL_VOTES_PERCENT * len(self._cell.voters)
 
+    @property
+    def needs_replicas(self) -> bool:
+        """Whether the standbys of the cell's slices need a copy of a vote that is dispersed now."""
+        return self.is_voting_ending or not self._standby.is_streaming
+
     def is_admitted(self, voter: int) -> bool:
         """Return whether this holder's log, which may not be committed, has a vote of `voter`."""
         return voter in self._states.compute_state(self._acceptor.state.log.entries).admissions
@@ -85,6 +90,7 @@ class Holder:
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self._store.add_fragments(message.fragments)
         self._reporter.add_fragments(message.fragments)
+        self._standby.handle_fragments()
         self._report_last_votes()
 
     def handle_receipt_request(self, sender: int, request: ReceiptRequest) -> None:
@@ -102,9 +108,9 @@ class Holder:
         self._store.save_fragments()  # they share the acceptor's fsync
         self._acceptor.handle_request(request, send_reply)
         if (log := self._acceptor.state.log) is not previous_log:
-            admissions = self._states.compute_state(log.entries).admissions
-            self._reporter.discard_votes(admissions)
-            self._standby.set_admissions(admissions)
+            state = self._states.compute_state(log.entries)
+            self._reporter.discard_votes(state.admissions)
+            self._standby.set_log(state, len(log.entries))
         self._report_last_votes()
 
     def handle_closed(self, sender: int, message: CellClosed) -> None:

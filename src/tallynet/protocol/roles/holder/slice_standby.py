@@ -3,11 +3,15 @@
 Each slice has a holder that counts it and a standby, which are its first two holders that are
 present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
 other one, and counts the slice too if that one is overdue or much slower. For large votes the links
-have no spare capacity, so the standby does nothing. In a long voting, both stream their counts.
-See journal/decisions/hedges.md.
+have no spare capacity, so the standby does nothing. See journal/decisions/hedges.md.
+
+If the voting lasts and there are several cells, the count is streamed instead (count_stream.py).
+Both then need only the slices of the votes that their consumers lack.
 """
 
+import itertools
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -15,7 +19,14 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.records.cell_log import Admissions, VoteId
+from tallynet.protocol.records.cell_log import Admissions, CellState
+from tallynet.protocol.services.tallying.count_stream import (
+    MIN_CUT_DISTANCE,
+    CountStream,
+    find_last_cut,
+    is_streamable,
+)
+from tallynet.protocol.services.tallying.fragment_store import VoteKey
 from tallynet.protocol.services.tallying.height_states import HeightState
 from tallynet.protocol.services.tallying.vote_store import VoteStore
 
@@ -23,12 +34,15 @@ from tallynet.protocol.services.tallying.vote_store import VoteStore
 MAX_ABSENT_PERCENT = 40
 # A standby probes only if it lacks at most this share of its slice; otherwise it saves no time.
 MAX_GAP_PERCENT = 25
+# A burst of votes has fewer entries. It is not streamed, since it keeps the links busy.
+MIN_STREAMED_ENTRY_COUNT = 4
 
 
 @dataclass
 class _Assignment:
     executor: int  # this peer, or the holder for which it stands by
-    gap_times: dict[tuple[int, VoteId], float] = field(default_factory=dict)  # since when missed
+    gap_times: dict[VoteKey, float] = field(default_factory=dict)  # since when missed
+    stream: CountStream | None = None
 
 
 class SliceStandby:
@@ -51,6 +65,8 @@ class SliceStandby:
         self._counts = state.counts
         self._reconstruction = state.reconstruction
         self._admissions: Admissions = {}
+        self._is_closed = False  # whether the log, which may not be committed, has a closing entry
+        self.is_streaming = False
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
         self._activity_time = self._closed_time = self._streaming_time = math.inf
@@ -60,14 +76,29 @@ class SliceStandby:
         if absent & self._cell.rule.members != previous & self._cell.rule.members:
             self._assign_slices()
 
-    def set_admissions(self, admissions: Admissions) -> None:
-        self._admissions, self._activity_time = admissions, self._clock.now
-        if admissions:
-            time = self._clock.now + self._timing.transfer_timeout_seconds
-            self._streaming_time = min(self._streaming_time, time)
+    def set_log(self, state: CellState, entry_count: int) -> None:
+        """The counting follows in the next check, so that it does not delay the log's fsync."""
+        now, store = self._clock.now, self._store
+        self._admissions, self._is_closed = state.admissions, state.is_closed
+        self._activity_time = now
+        if state.admissions:
+            self._streaming_time = min(self._streaming_time, now + self._timing.pull_delay_seconds)
+        is_long = now >= self._streaming_time and not state.is_closed
+        self.is_streaming |= (
+            (is_long or entry_count - state.is_closed >= MIN_STREAMED_ENTRY_COUNT)
+            and find_last_cut(len(state.admissions), MIN_CUT_DISTANCE) > 0
+            and store.allows_hedges
+            and is_streamable(store.epoch.graph)
+        )
         if self._assignments is None:
             self._assign_slices()
         self._find_gaps()
+
+    def handle_fragments(self) -> None:
+        """A last increment may be waiting for them."""
+        assignments = (self._assignments or {}).values() if self._is_closed else ()
+        if any(assignment.stream and assignment.gap_times for assignment in assignments):
+            self._clock.schedule_check(self._clock.now)
 
     def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
@@ -77,17 +108,44 @@ class SliceStandby:
         if not self._assignments or self._clock.now > end_time:
             return
         for slice_index, assignment in self._assignments.items():
-            if not (assignment.executor == self._index or self._store.allows_hedges):
-                continue
-            self._counts.get_counter(self._cell, slice_index)  # it counts during the voting
-            self._fill_gaps(slice_index, assignment)
-            if assignment.executor == self._index or (
-                is_ending and self._should_replace_executor(assignment)
-            ):
-                self._runner.start_counting(self._cell.index, slice_index)
-            is_active = self._clock.now < self._activity_time + self._timing.demand_lease_seconds
-            if is_ending and is_active and self._clock.now >= self._streaming_time:
-                self._runner.stream_count(self._cell.index, slice_index, self._admissions)
+            if self.is_streaming:
+                assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
+            if assignment.stream is not None:
+                self._stream_slice(slice_index, assignment, assignment.stream, is_ending)
+            elif assignment.executor == self._index or self._store.allows_hedges:
+                self._counts.get_counter(self._cell, slice_index)  # it counts during the voting
+                if not self.is_streaming:
+                    self._fill_gaps(slice_index, assignment)
+                if assignment.executor == self._index or (
+                    is_ending and self._should_replace_executor(assignment)
+                ):
+                    self._runner.start_counting(self._cell.index, slice_index)
+        if self._is_closed:
+            self._runner.handle_accepted_close(self._cell.index, self._admissions)
+
+    def _stream_slice(
+        self, slice_index: int, assignment: _Assignment, stream: CountStream, is_ending: bool
+    ) -> None:
+        closed_set = self._store.get_closed_set(self._cell.index)
+        admissions = self._admissions if closed_set is None else closed_set
+        is_closed = self._is_closed or closed_set is not None
+        is_standby = assignment.executor != self._index
+        is_active = self._clock.now < self._activity_time + self._timing.demand_lease_seconds
+        if not (is_active or closed_set):  # no consumer is watched in a round of hours
+            return
+        stream.set_log(admissions, is_closed, is_ending)
+        if is_standby and not (is_ending or is_closed):
+            return
+        self._clock.schedule_tick()
+        stream.send_increments(is_standby)
+        if is_standby and not is_closed:
+            return
+        votes = itertools.islice(admissions.items(), stream.first_unsent_index, None)
+        assignment.gap_times = self._update_gap_times(slice_index, assignment, votes)
+        if assignment.gap_times and not (
+            is_standby and self._detector.probe_peer(assignment.executor, self._activity_time)
+        ):
+            self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
 
     def _assign_slices(self) -> None:
         cell, previous = self._cell, self._assignments or {}
@@ -102,27 +160,33 @@ class SliceStandby:
         self._find_gaps()
 
     def _find_gaps(self) -> None:
-        now = self._clock.now
         for slice_index, assignment in (self._assignments or {}).items():
-            assignment.gap_times = {
-                vote: assignment.gap_times.get(vote, now)
-                for vote in self._admissions.items()
-                if not self._store.has_fragment(*vote, slice_index)
-            }
-            self._clock.schedule_check(now)
+            if not self.is_streaming:
+                votes = self._admissions.items()
+                assignment.gap_times = self._update_gap_times(slice_index, assignment, votes)
+            self._clock.schedule_check(self._clock.now)
+
+    def _update_gap_times(
+        self, slice_index: int, assignment: _Assignment, votes: Iterable[VoteKey]
+    ) -> dict[VoteKey, float]:
+        return {
+            vote: assignment.gap_times.get(vote, self._clock.now)
+            for vote in votes
+            if not self._store.has_fragment(*vote, slice_index)
+        }
 
     def _fill_gaps(self, slice_index: int, assignment: _Assignment) -> None:
-        is_executor = assignment.executor == self._index
-        # A vote is admitted before its last fragments arrive. A short round needs no standby.
-        delay = (
-            self._detector.hedge_timeout_seconds if is_executor else self._timing.pull_delay_seconds
-        )
-        for vote, time in list(assignment.gap_times.items()):
-            if self._store.has_fragment(*vote, slice_index):
-                del assignment.gap_times[vote]
-            elif (is_executor or self._closed_time == math.inf) and self._clock.check_deadline(
-                time + delay
-            ):
+        """A short round needs no standby."""
+        assignment.gap_times = self._update_gap_times(slice_index, assignment, assignment.gap_times)
+        if assignment.executor == self._index:
+            self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)
+        elif self._closed_time == math.inf and not is_streamable(self._store.epoch.graph):
+            self._pull_slices(slice_index, assignment, self._timing.pull_delay_seconds)
+
+    def _pull_slices(self, slice_index: int, assignment: _Assignment, delay: float) -> None:
+        """A vote is admitted before its last fragments arrive, so those get `delay` seconds."""
+        for vote, time in assignment.gap_times.items():
+            if self._clock.check_deadline(time + delay):
                 self._outbox.count_mark(Mark.SLICE_PULLED)
                 self._clock.schedule_tick()
                 self._reconstruction.request_fragment(*vote, slice_index, self._absent)

@@ -367,6 +367,9 @@ class Supervisor:
         still have their outputs. See journal/decisions/failure-detection.md.
         """
         now, unreachable = self._clock.now, self.unreachable - self.losses.refuted
+        runner, root = self._height_state.runner, self._epoch.graph.root
+        if self._phase is Phase.TALLYING and runner.get_output(root) and not self._get_tally():
+            runner.end_speculation()
         # If a peer of the layout is gone, some output will probably never be pushed. One that has
         # just fallen silent is found only by the requests.
         delay = min(self._detector.hedge_timeout_seconds, self._timing.pull_delay_seconds)
@@ -386,7 +389,7 @@ class Supervisor:
             self._is_quorum_stable or now >= self._poll_time + self._timing.max_retry_delay_seconds
         )
         suspicions = self._shared if is_settled else NO_PEERS
-        self._height_state.runner.demand_task(self._epoch.graph.root, suspicions, is_settled)
+        runner.demand_task(root, suspicions, is_settled)
 
     def _handle_last_close(self) -> None:
         """Cells that have closed for a checkpoint may have turned voters away."""

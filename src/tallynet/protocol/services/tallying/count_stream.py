@@ -1,135 +1,217 @@
-"""Sends most of a slice's count during the voting, so that only the last votes follow the close.
+"""Sends a slice's count during the voting, so that only the last votes follow the close.
 
-An increment is the tally of the votes between two *cuts* of the cell's log. Every holder cuts at
-the same multiples of `MIN_VOTE_COUNT` admissions, and holds back at least that many. So neither an
-increment, nor the difference between any two counts that a consumer gets, shows a single vote.
-A consumer uses the increments only once the last one has completed them to the closed set.
+An *increment* is the tally of the votes between two *cuts* of the cell's log. The slice's holder
+sends each to two executors of every MERGE task. Its standby sends only the last one, which ends
+with the closing entry. So the loss of one sender, one executor or one packet costs no time.
+
+A sender assumes that a consumer has the votes up to the latest cut. If that is wrong, the consumer
+names the cut that it has. So a new sender needs no earlier slices, and sends nothing twice.
+
+Every cut is a multiple of `MIN_VOTE_COUNT` admissions, and at least that many follow it. So neither
+an increment, nor the difference between any two counts that a consumer gets, shows a single vote.
 See journal/decisions/streamed-counts.md.
 """
 
 import itertools
-from dataclasses import replace
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
 
-from tallynet.protocol.placement.task_graph import Edge
+from tallynet.protocol.environment.detector import FailureDetector
+from tallynet.protocol.environment.environment import Environment
+from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.tallying import CountIncrement, IncrementRequest
+from tallynet.protocol.placement.task_graph import Edge, Task, TaskGraph, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, compute_closed_set_checksum
-from tallynet.protocol.services.tallying.fragment_store import FragmentStore
-from tallynet.protocol.services.tallying.task_output import Output
-from tallynet.tally.accumulator import Accumulator
+from tallynet.protocol.services.tallying.fragment_store import VoteKey
+from tallynet.protocol.services.tallying.slice_counter import estimate_counting_nanoseconds
+from tallynet.protocol.services.tallying.vote_store import VoteStore
+from tallynet.protocol.services.tallying.work_queue import WorkGroup
 from tallynet.tally.codec import VectorCodec
-from tallynet.tally.histogram import Tally, merge_tallies
-from tallynet.tally.paged_tally import PagedTally
-from tallynet.tally.steps import run_steps
+from tallynet.tally.steps import CODEC_NANOSECONDS, Steps
+from tallynet.tally.tally_codec import encode_tally
 from tallynet.tally.vector import DecodeError
 
 MIN_VOTE_COUNT = 4
 # Fewer votes compress too badly to be worth a message of their own.
-MIN_INCREMENT_VOTE_COUNT = 8
-# Of the slices of one increment. A larger one would need several steps, and ends the stream.
-MAX_INCREMENT_BYTES = 400_000
+MIN_CUT_DISTANCE = 2 * MIN_VOTE_COUNT
+MAX_CUT_COUNT = 32  # of a cell's log
+# Until the voting is ending, an increment has at least this share of the cell's voters.
+EARLY_INCREMENT_PERCENT = 25
+# Of the slices of one message, which is one step of the work queue.
+MAX_INCREMENT_BYTES = 200_000
+# Of the slices of a last increment. The copies of a larger one would delay it on the uplink.
+MAX_COPIED_INCREMENT_BYTES = 40_000
+EXECUTOR_COUNT = 2
+# With more consumers for each count, as above 9 cells, the pings that watch them delay every
+# round. A lost one is then found by the requests. See journal/decisions/scale-real.md.
+MAX_WATCHED_CONSUMER_COUNT = 3
+
+_Recipient = tuple[int, Edge]
 
 
-class Increment(NamedTuple):
-    base_checksum: int | None  # of the votes that the consumer has; None if it has none
-    output: Output  # the tally of the added votes, with the checksum of all
+@dataclass
+class _Cursor:
+    session: int
+    vote_count: int  # of the log; the recipient has their count
+    is_complete: bool = False  # whether those are the votes of the closed log
+
+
+def is_streamable(graph: TaskGraph) -> bool:
+    """With one cell, a count stays on its holder."""
+    is_merged = graph.get_kind(Task(1, 0, 0)) is TaskKind.MERGE
+    return is_merged and graph.count_fanout <= MAX_WATCHED_CONSUMER_COUNT
+
+
+def find_last_cut(vote_count: int, distance: int = MIN_VOTE_COUNT) -> int:
+    return max(0, vote_count - MIN_VOTE_COUNT) // distance * distance
 
 
 class CountStream:
-    """The sender's side, for one COUNT task."""
-
     def __init__(
-        self, fragments: FragmentStore, codec: VectorCodec, slice_index: int, start: int, stop: int
+        self,
+        environment: Environment,
+        detector: FailureDetector,
+        store: VoteStore,
+        codec: VectorCodec,
+        work: WorkGroup,
+        task: Task,
     ) -> None:
-        self._fragments = fragments
+        self._outbox = environment.outbox
+        self._start_time = environment.clock.now
+        self._detector = detector
+        self._store = store
         self._codec = codec
-        self._slice_index = slice_index
-        self._range = (start, stop)
-        self._votes: Admissions = {}  # of `_tallies`
-        self._tallies: list[Tally] = []
-        self._checksums: list[int] = []  # of the votes up to each of `_tallies`
-        self._is_abandoned = False
-        # By consumer and edge: the session, and the number of `_tallies` that were sent in it.
-        self._sent: dict[tuple[int, Edge], tuple[int, int]] = {}
+        self._work = work
+        self._task = task
+        self._epoch = epoch = store.epoch
+        self._voter_count = len(epoch.layout.cells[task.group].voters - epoch.ledger.voters)
+        multiple = self._voter_count // (MAX_CUT_COUNT * MIN_VOTE_COUNT)
+        self._cut_distance = max(MIN_CUT_DISTANCE, multiple * MIN_VOTE_COUNT)
+        self._votes: list[VoteKey] = []  # in the order of the log
+        self._is_closed = False  # `_votes` then never change, even if a later ballot drops some
+        self._cut = 0  # the latest
+        self._cursors: dict[_Recipient, _Cursor] = {}
+        self._recipients: list[_Recipient] = []
+        self._connected_peers: set[int] = set()
 
     @property
-    def is_started(self) -> bool:
-        return bool(self._tallies) and not self._is_abandoned
+    def first_unsent_index(self) -> int:
+        """This peer needs the slices of the votes from this index of the log on."""
+        counts = (self._cursors[recipient].vote_count for recipient in self._recipients)
+        return min(counts, default=self._cut)
 
-    def add_admissions(self, admissions: Admissions) -> bool:
-        """Cut the next increment from the votes of the log, if enough of their slices are here."""
-        locations = self._fragments.locations
-        present = itertools.takewhile(
-            lambda vote: self._slice_index in locations.get(vote, ()), admissions.items()
-        )
-        count = min(sum(1 for _ in present), len(admissions) - MIN_VOTE_COUNT)
-        count -= count % MIN_VOTE_COUNT
-        is_due = count >= len(self._votes) + MIN_INCREMENT_VOTE_COUNT
-        return is_due and self._add_votes(dict(itertools.islice(admissions.items(), count)))
+    def set_log(self, admissions: Admissions, is_closed: bool, is_ending: bool) -> None:
+        """The closing entry need not be committed; see `TaskRunner.end_speculation`."""
+        if self._is_closed:
+            return
+        is_new = not self._votes
+        self._votes, self._is_closed = list(admissions.items()), is_closed
+        cut = find_last_cut(len(admissions), self._cut_distance)
+        is_large = 100 * (cut - self._cut) >= EARLY_INCREMENT_PERCENT * self._voter_count
+        if cut < self._cut or (is_new if is_closed else is_ending or is_large):
+            self._cut = cut
 
-    def take_increment(self, peer: int, edge: Edge, session: int) -> Increment | None:
-        """Return what `peer` lacks, and count that as sent."""
-        sent_session, count = self._sent.get((peer, edge), (session, 0))
-        count = count if sent_session == session else 0
-        if self._is_abandoned or count == len(self._tallies):
-            return None
-        self._sent[peer, edge] = (session, len(self._tallies))
-        tally = merge_tallies([t.select_rows(edge.start, edge.stop) for t in self._tallies[count:]])
-        output = Output(tally.voter_count, self._checksums[-1], PagedTally((tally,)))
-        return Increment(self._checksums[count - 1] if count else None, output)
+    def send_increments(self, is_standby: bool) -> None:
+        """Repeat the call on every tick, so that an executor's substitute gets the count too."""
+        executor_count = EXECUTOR_COUNT
+        if self._is_closed and self._estimate_bytes(self._cut) > MAX_COPIED_INCREMENT_BYTES:
+            executor_count = 0 if is_standby else 1
+        recipients = self._select_recipients(executor_count)
+        if is_standby and not self._is_closed:
+            self._recipients = []
+            for peer in {peer for peer, _ in recipients} - self._connected_peers:
+                self._connected_peers.add(peer)
+                self._outbox.open_connection(peer)
+            return
+        self._recipients = recipients
+        stop, groups = len(self._votes) if self._is_closed else self._cut, defaultdict(list)
+        for recipient in recipients:
+            if (start := self._get_cursor(recipient).vote_count) < stop:
+                groups[start].append(recipient)
+        for start, group in groups.items():
+            if all(self._store.has_fragment(*v, self._task.part) for v in self._votes[start:stop]):
+                for recipient in group:
+                    cursor = self._cursors[recipient]
+                    cursor.vote_count, cursor.is_complete = stop, self._is_closed
+                steps = self._send_votes(group, self._votes[:stop], start, self._is_closed)
+                self._work.submit_steps(steps)
 
-    def take_last_increment(
-        self, peer: int, edge: Edge, session: int, closed_set: Admissions
-    ) -> Increment | None:
-        """Return None if `peer` needs the whole count, as it does from the second call on."""
-        if self._sent.get((peer, edge), (None,))[0] != session:
-            return None
-        if closed_set != self._votes:
-            self._add_votes(closed_set)
-        increment = self.take_increment(peer, edge, session)
-        del self._sent[peer, edge]
-        return increment
+    def handle_request(self, sender: int, request: IncrementRequest) -> None:
+        """The next `send_increments` continues at the sender's cut, if this log has it too."""
+        if (cursor := self._cursors.get((sender, request.edge))) is None:
+            return
+        count = request.vote_count
+        if count % MIN_VOTE_COUNT == 0 and count <= find_last_cut(len(self._votes)):
+            is_known = _compute_checksum(self._votes[:count]) == request.checksum
+            cursor.vote_count = count if is_known else 0
+        elif self._is_closed:  # otherwise this log lags, and the next increment is requested again
+            cursor.vote_count = 0
 
-    def _add_votes(self, votes: Admissions) -> bool:
-        """Extend the stream to `votes`. It ends if a later ballot has dropped one of its votes."""
-        added = [vote for vote in votes.items() if vote[0] not in self._votes]
-        self._is_abandoned |= not self._votes.items() <= votes.items()
-        self._is_abandoned |= len(added) < MIN_VOTE_COUNT
-        slices, byte_count = [], 0
-        for vote in added:
-            data = self._fragments.read_fragment(vote, self._slice_index)
-            byte_count += len(data or b"")
-            self._is_abandoned |= byte_count > MAX_INCREMENT_BYTES
-            if data is None or self._is_abandoned:
-                self._is_abandoned = True
-                return False
-            slices.append(data)
-        try:
-            self._tallies.append(self._codec.count_slices(slices, *self._range))
-        except DecodeError:  # the slice's counter has it restored
-            self._is_abandoned = True
-            return False
-        self._votes = dict(votes)
-        self._checksums.append(compute_closed_set_checksum(votes))
-        return True
+    def _estimate_bytes(self, start: int) -> int:
+        return (len(self._votes) - start) * self._store.estimate_fragment_bytes()
+
+    def _select_recipients(self, executor_count: int) -> list[_Recipient]:
+        """Return the first reachable executors of all consumers, and then the second ones."""
+        ranked = [
+            (rank, (peer, edge))
+            for consumer, edge in self._epoch.graph.list_consumers(self._task)
+            for rank, peer in zip(
+                range(executor_count), self._watch_executors(consumer), strict=False
+            )
+        ]
+        return [recipient for _, recipient in sorted(ranked)]
+
+    def _watch_executors(self, consumer: Task) -> Iterator[int]:
+        watched = set()
+        for peer in self._epoch.graph.iterate_executors(consumer, self._epoch.height):
+            if peer not in watched and self._detector.watch_peer(peer, self._start_time):
+                watched.add(peer)
+                yield peer
+
+    def _get_cursor(self, recipient: _Recipient) -> _Cursor:
+        """An empty increment has a new recipient report its cut, if it lacks the latest one."""
+        peer, edge = recipient
+        session, cursor = self._detector.get_session(peer), self._cursors.get(recipient)
+        last_cut = find_last_cut(len(self._votes))
+        if (
+            cursor is None
+            or cursor.session != session
+            # A later ballot has dropped votes.
+            or (cursor.vote_count > last_cut and not cursor.is_complete)
+        ):
+            cursor = self._cursors[recipient] = _Cursor(session, self._cut)
+            if self._cut and not self._is_closed:
+                height, checksum = self._epoch.height, _compute_checksum(self._votes[: self._cut])
+                increment = CountIncrement(height, height, edge, checksum, checksum)
+                self._outbox.send_message(peer, increment)
+        return cursor
+
+    def _send_votes(
+        self, recipients: list[_Recipient], votes: list[VoteKey], start: int, is_closed: bool
+    ) -> Steps[None]:
+        height, slice_index = self._epoch.height, self._task.part
+        rows = self._epoch.graph.get_range(self._task)
+        max_count = MAX_INCREMENT_BYTES // max(1, self._store.estimate_fragment_bytes())
+        step = max(1, max_count // MIN_VOTE_COUNT) * MIN_VOTE_COUNT
+        cuts = [start, *range(start + step, find_last_cut(len(votes)) + 1, step), len(votes)]
+        for first, last in itertools.pairwise(cuts):
+            slices = [self._store.get_fragment(*v, slice_index) or b"" for v in votes[first:last]]
+            try:
+                tally = self._codec.count_slices(slices, *rows)
+            except DecodeError:  # the consumer will request the whole count, which restores it
+                return
+            checksums = _compute_checksum(votes[:first]), _compute_checksum(votes[:last])
+            is_last, payloads = is_closed and last == len(votes), dict[Edge, bytes]()
+            for peer, edge in recipients:
+                if edge not in payloads:
+                    payloads[edge] = encode_tally(tally.select_rows(*edge[1:]), self._codec)
+                fields = (edge, *checksums, len(slices), payloads[edge], is_last)
+                self._outbox.count_mark(Mark.COUNT_STREAMED)
+                self._outbox.send_message(peer, CountIncrement(height, height, *fields))
+            cost = sum(estimate_counting_nanoseconds(len(d), rows[1] - rows[0]) for d in slices)
+            yield cost + CODEC_NANOSECONDS * len(tally.classes)
 
 
-class StreamBuffer:
-    """The consumer's side: the increments of one edge. Each executor has its own series."""
-
-    def __init__(self, edge: Edge) -> None:
-        self._edge = edge
-        self._sums: dict[int, Accumulator] = {}  # by sender
-
-    def add_increment(self, sender: int, increment: Increment) -> Output | None:
-        """Return the total of the sender's increments, or None if an earlier one is missing."""
-        base_checksum, output = increment
-        if base_checksum is None:
-            self._sums[sender] = Accumulator(self._edge.start, self._edge.stop)
-        accumulator = self._sums.get(sender)
-        if accumulator is None or accumulator.checksum != (base_checksum or 0):
-            return None
-        assert output.tally is not None
-        difference = output.closed_set_checksum - accumulator.checksum
-        run_steps(accumulator.add_tally(output.tally, difference))
-        total = run_steps(accumulator.compute_total())
-        return replace(output, voter_count=total.voter_count, tally=total)
+def _compute_checksum(votes: list[VoteKey]) -> int:
+    return compute_closed_set_checksum(dict(votes))

@@ -39,13 +39,25 @@ class CountTasks:
         self._requester = requester
         self._on_output = on_output
         self.counters: dict[Job, SliceCounter] = {}  # of the unfinished jobs
+        self._accepted_sets: dict[int, Admissions] = {}  # by cell index: the first closed log
+
+    @property
+    def has_dropped_entry(self) -> bool:
+        """Whether the jobs count a closing entry that a later ballot has replaced."""
+        return any(
+            self._store.get_closed_set(cell_index) not in (None, admissions)
+            for cell_index, admissions in self._accepted_sets.items()
+        )
 
     def add_job(self, job: Job) -> None:
-        assert job.task is not None
-        cell = self._cells[job.task.group]
-        checksum = None if self._batch is None else self._batch.checksum
-        self.counters[job] = self._counts.get_counter(cell, job.task.part, checksum)
+        self.counters[job] = self._get_counter(job)
         self._count_closed_set(job)
+
+    def add_accepted_set(self, cell_index: int, admissions: Admissions) -> None:
+        """Count the votes of a closed log without waiting for its commit."""
+        if cell_index not in self._accepted_sets and self._store.get_closed_set(cell_index) is None:
+            self._accepted_sets[cell_index] = admissions
+            self.handle_closed_set()
 
     def count_backlogs(self) -> None:
         for counter in list(self.counters.values()):
@@ -59,14 +71,20 @@ class CountTasks:
         """Fetch the closed set and the slices that the unfinished `job` lacks."""
         assert job.task is not None
         cell, counter = self._cells[job.task.group], self.counters[job]
-        if not job.is_started:
-            self._store.fetch_closed_set(cell)
+        # No vote is reported as lost unless it is committed.
+        if self._batch is None and self._store.fetch_closed_set(cell) is None:
             self._requester.refuse_if_inconclusive(job, self._store.get_silent_sources(cell))
+            return
         for voter, vote_id in list(counter.missing_votes):
             silent_sources = self._reconstruction.request_fragment(
                 voter, vote_id, job.task.part, job.unreachable
             )
             self._requester.refuse_if_inconclusive(job, silent_sources)
+
+    def _get_counter(self, job: Job) -> SliceCounter:
+        assert job.task is not None
+        checksum = None if self._batch is None else self._batch.checksum
+        return self._counts.get_counter(self._cells[job.task.group], job.task.part, checksum)
 
     def _count_closed_set(self, job: Job) -> None:
         """Start `job`, if its closed set is here."""
@@ -81,11 +99,15 @@ class CountTasks:
         job.demand_start = min(job.demand_start, self._clock.now + delay)
         job.demand_expiry = self._clock.now + self._timing.demand_lease_seconds
         self._clock.schedule_check(job.demand_start)
+        if self.counters[job].closed_set not in (None, closed_set):
+            self._counts.discard_counter(self.counters[job])
+            self.counters[job] = self._get_counter(job)
         self.counters[job].count_closed_set(closed_set, partial(self._handle_count, job))
 
     def _get_closed_set(self, cell_index: int) -> Admissions | None:
         if self._batch is None:
-            return self._store.get_closed_set(cell_index)
+            closed_set = self._store.get_closed_set(cell_index)
+            return self._accepted_sets.get(cell_index) if closed_set is None else closed_set
         voters, vote_ids = self._cells[cell_index].voters, self._batch.vote_ids
         return {voter: vote_id for voter, vote_id in vote_ids.items() if voter in voters}
 

@@ -33,6 +33,7 @@ class FragmentStore:
         self._unsaved: _Row = {}
         self._cached_rows: dict[bytes, _Row] = {}  # by name, least recently used first
         self._cached_bytes = 0
+        self._indexed_count = self._indexed_bytes = 0
         self._on_addition: Callable[[list[VoteKey]], None] = lambda _: None
 
     @property
@@ -41,6 +42,10 @@ class FragmentStore:
         if self._unindexed_names != []:
             run_steps(self.index_rows())
         return self._locations
+
+    @property
+    def mean_fragment_bytes(self) -> int:
+        return self._indexed_bytes // self._indexed_count if self.locations else 0
 
     def set_listener(self, on_addition: Callable[[list[VoteKey]], None]) -> None:
         self._on_addition = on_addition
@@ -55,6 +60,8 @@ class FragmentStore:
             for (voter, vote_id, fragment_index), data in row.items():
                 locations = self._locations.setdefault((voter, vote_id), {})
                 locations.setdefault(fragment_index, Location(name, len(data)))
+            self._indexed_count += len(row)
+            self._indexed_bytes += _count_bytes(row)
             yield READ_NANOSECONDS_PER_BYTE * _count_bytes(row)
 
     def read_fragment(self, vote: VoteKey, fragment_index: int) -> bytes | None:
@@ -76,6 +83,8 @@ class FragmentStore:
             if fragment_index not in self.locations.get(vote := (voter, vote_id), ()):
                 self._locations.setdefault(vote, {})[fragment_index] = Location(None, len(data))
                 self._unsaved[voter, vote_id, fragment_index] = data
+                self._indexed_count += 1
+                self._indexed_bytes += len(data)
                 votes.append(vote)
         self._on_addition(votes)
 

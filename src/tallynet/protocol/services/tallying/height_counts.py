@@ -1,13 +1,14 @@
 """What this peer has computed from the votes of one height.
 
-Closed sets are committed before their height's decision, so all of it stays valid after that.
+All of it stays valid after the height's decision, unless it is of a closing entry that was dropped.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.task_graph import Task
+from tallynet.protocol.placement.task_graph import Task, TaskGraph
+from tallynet.protocol.records.cell_log import combine_checksums
 from tallynet.protocol.services.tallying.fragment_store import FragmentStore, VoteKey
 from tallynet.protocol.services.tallying.slice_counter import SliceCounter
 from tallynet.protocol.services.tallying.task_output import Output
@@ -54,10 +55,26 @@ class HeightCounts:
                 self._counters[key].add_votes(self._fragments.locations)
         return self._counters[key]
 
-    def end_height(self) -> None:
+    def discard_counter(self, counter: SliceCounter) -> None:
+        """The next `get_counter` starts again, for another closed set than that of `counter`."""
+        counter.cancel_counting()
+        self._counters = {key: item for key, item in self._counters.items() if item is not counter}
+
+    def discard_outputs(self) -> None:
+        self.tallies.clear()
+        self._remove_listeners()
+
+    def end_height(self, graph: TaskGraph, checksums: Sequence[int] | None) -> None:
+        """`checksums` are those of the `Final`, by cell. Without one, no task has a consumer."""
         self._is_current = False
-        for counter in self._counters.values():
-            counter.remove_listener()
+        self._remove_listeners()
+        self.tallies = {
+            task: output
+            for task, output in self.tallies.items()
+            if checksums is not None
+            and output.closed_set_checksum
+            == combine_checksums(checksums[cell] for cell in graph.list_cells(task))
+        }
 
     def close(self) -> None:
         """Also break the reference cycles, which frees the memory at once."""
@@ -68,3 +85,7 @@ class HeightCounts:
     def _add_votes(self, votes: list[VoteKey]) -> None:
         for counter in list(self._counters.values()):
             counter.add_votes(votes)
+
+    def _remove_listeners(self) -> None:
+        for counter in self._counters.values():
+            counter.remove_listener()

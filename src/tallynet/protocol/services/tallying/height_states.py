@@ -17,8 +17,10 @@ from tallynet.protocol.messages.tallying import (
     ClosedSetReply,
     ClosedSetRequest,
     ConnectionRequest,
+    CountIncrement,
     FragmentsReply,
     FragmentsRequest,
+    IncrementRequest,
     RestoreRequest,
     TaskRefusal,
     TaskRequest,
@@ -224,7 +226,8 @@ class HeightStates:
             return
         del self._counts[height]
         self.unload_height(height)
-        counts.end_height()
+        checksums = outcome.closed_set_checksums if isinstance(outcome, Final) else None
+        counts.end_height(store.epoch.graph, checksums)
         self._counts[height] = counts
         self._add_store(store.epoch, store.fragment_store)
         if isinstance(outcome, Final):  # reads need it until a decision records the stored sum
@@ -243,6 +246,9 @@ class HeightStates:
                 self.get_store(height).handle_fragments_request(sender, message)
             case TaskRequest() | TaskResult() | TaskRefusal():
                 if (runner := self._get_runner(height, message.batch_checksum)) is not None:
+                    _dispatch_to_runner(runner, sender, message)
+            case CountIncrement() | IncrementRequest():
+                if (runner := self._get_runner(height, None)) is not None:
                     _dispatch_to_runner(runner, sender, message)
             case _ if (height_state := self.get_state(height)) is not None:
                 _dispatch_to_reconstruction(height_state.reconstruction, sender, message)
@@ -355,6 +361,10 @@ def _dispatch_to_runner(runner: TaskRunner, sender: int, message: TallyMessage) 
             runner.handle_refusal(sender, message)
         case TaskRequest():
             runner.handle_request(sender, message)
+        case CountIncrement():
+            runner.streams.handle_increment(sender, message)
+        case IncrementRequest():
+            runner.streams.handle_request(sender, message)
 
 
 def _dispatch_to_reconstruction(

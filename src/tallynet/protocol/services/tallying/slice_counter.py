@@ -32,6 +32,12 @@ _REBUILD_COST_FACTOR = 3  # a rebuild decodes and hashes the whole vote
 _SORTED_KEYS_PER_ENTRY = 4
 
 
+def estimate_counting_nanoseconds(byte_count: int, probe_count: int) -> int:
+    """Return the CPU time for one slice."""
+    variable_cost = _NANOSECONDS_PER_BYTE * byte_count + _NANOSECONDS_PER_PROBE * probe_count
+    return _NANOSECONDS_PER_SLICE + variable_cost
+
+
 class SliceCounter:
     def __init__(
         self,
@@ -102,8 +108,8 @@ class SliceCounter:
             if self._cell.slice_count > 1 or not locations or vote in self._corrupt_parity:
                 return False
             location, factor = next(iter(locations.values())), _REBUILD_COST_FACTOR
-        cost = _NANOSECONDS_PER_SLICE + _NANOSECONDS_PER_BYTE * location.byte_count
-        cost = factor * (cost + _NANOSECONDS_PER_PROBE * (self._range[1] - self._range[0]))
+        probe_count = self._range[1] - self._range[0]
+        cost = factor * estimate_counting_nanoseconds(location.byte_count, probe_count)
         self._backlog_cost += cost - self._backlog.get(vote, 0)
         self._backlog[vote] = cost
         return True

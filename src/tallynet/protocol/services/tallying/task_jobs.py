@@ -23,7 +23,6 @@ JobKey = Task | range  # the rows of a read
 class Subscription(NamedTuple):
     job_id: int = 0
     row_offset: int = 0
-    lacks_base: bool = False
 
 
 @dataclass(eq=False)
@@ -54,7 +53,11 @@ class Job:
 
 
 class JobTable:
-    def __init__(self, detector: FailureDetector, random: Random, plan: TallyPlan) -> None:
+    def __init__(
+        self, detector: FailureDetector, random: Random, plan: TallyPlan, is_speculative: bool
+    ) -> None:
+        """`is_speculative`: the jobs may count closing entries that are not committed."""
+        self.is_speculative = is_speculative
         self._detector = detector
         self._random = random
         self._graph = plan.graph

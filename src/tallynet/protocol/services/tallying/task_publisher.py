@@ -1,5 +1,6 @@
 """Sends a job's output to those that have requested it and, in an open round, to its consumers."""
 
+import itertools
 import math
 from collections.abc import Callable
 
@@ -8,9 +9,8 @@ from msgspec.structs import replace
 from tallynet.protocol.chain.tally_plan import TallyPlan
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
-from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.placement.task_graph import Edge, Task, TaskKind
-from tallynet.protocol.services.tallying.count_stream import CountStream, Increment
+from tallynet.protocol.services.tallying.count_stream import EXECUTOR_COUNT
 from tallynet.protocol.services.tallying.tally_pages import select_page
 from tallynet.protocol.services.tallying.task_jobs import Job, Subscription
 from tallynet.protocol.services.tallying.task_output import Output, encode_output
@@ -29,6 +29,7 @@ class OutputPublisher:
         store: VoteStore,
         codec: VectorCodec,
         work: WorkGroup,
+        is_speculative: bool,
         deliver_locally: Callable[[Edge, Output], None],
     ) -> None:
         self._outbox = environment.outbox
@@ -41,28 +42,45 @@ class OutputPublisher:
         self._store = store
         self._codec = codec
         self._work = work
+        self._is_speculative = is_speculative
         self._deliver_locally = deliver_locally
         self._retries = detector.create_retries()
         self._queued_pages: set[tuple[int, Edge, Subscription]] = set()  # with their receivers
-        self.streams: dict[Task, CountStream] = {}
+        self.has_standby_executors = False  # whether two peers run each MERGE task
         self.closing_time = -math.inf  # a consumer that is silent since then is probed
 
     def push_output(self, job: Job) -> None:
         if self._plan.is_current and job.task is not None:
             for consumer, edge in self._graph.list_consumers(job.task):
-                for executor in self.list_recipients(consumer):
+                for executor in self._list_recipients(consumer):
                     if job.output is not None:
                         job.subscribers.setdefault((executor, edge), Subscription())
         self.publish_output(job)
 
-    def list_recipients(self, consumer: Task) -> list[int]:
+    def connect_consumers(self, task: Task) -> None:
+        """Take the handshakes for the output of `task` off the round's critical path."""
+        for consumer, _ in self._graph.list_consumers(task):
+            if self._graph.get_kind(consumer) is TaskKind.LABEL:
+                self.connect_consumers(consumer)
+            else:
+                for peer in self._list_fixed_recipients(consumer):
+                    self._outbox.open_connection(peer)
+
+    def _list_recipients(self, consumer: Task) -> list[int]:
         """A suspicion may be stale, so the owner gets the input even if a substitute does."""
         if self._graph.get_kind(consumer) is TaskKind.LABEL:
             return [self._index]
         executors = self._graph.iterate_executors(consumer, self._epoch.height)
         executor = self._detector.select_responder(executors, self.closing_time)
-        owner = self._plan.get_owner(consumer)
-        return [owner] if executor is None or executor == owner else [executor, owner]
+        peers = self._list_fixed_recipients(consumer)
+        return peers if executor is None or executor in peers else [executor, *peers]
+
+    def _list_fixed_recipients(self, consumer: Task) -> list[int]:
+        """Labels are small, so an inner GATHER task has a standby whenever the MERGE tasks have."""
+        graph = self._graph
+        is_inner = graph.get_kind(consumer) is TaskKind.GATHER and consumer != graph.root
+        count = EXECUTOR_COUNT if is_inner and self.has_standby_executors else 1
+        return list(itertools.islice(self._plan.iterate_executors(consumer), count))
 
     def publish_output(self, job: Job) -> None:
         if job.output is None:
@@ -80,34 +98,22 @@ class OutputPublisher:
                 self._queued_pages.add(key)
                 self._work.submit_steps(self._send_page(job, *key))
 
-    def send_increment(
-        self, peer: int, edge: Edge, increment: Increment, is_provisional: bool
-    ) -> None:
-        heights = (self._store.current_height, self._epoch.height)
-        result = encode_output(increment.output, edge, heights, self._codec)
-        self._outbox.count_mark(Mark.COUNT_STREAMED)
-        self._outbox.send_message(
-            peer,
-            replace(result, base_checksum=increment.base_checksum, is_provisional=is_provisional),
-        )
-
     def _send_page(
         self, job: Job, peer: int, edge: Edge, subscription: Subscription
     ) -> Steps[None]:
         self._queued_pages.remove((peer, edge, subscription))
         if job.output is None:  # a new height has voided it
             return
-        if (stream := self.streams.get(edge.task)) and subscription == Subscription():
-            closed_set = self._store.get_closed_set(edge.task.group) or {}
-            session = self._detector.get_session(peer)
-            if increment := stream.take_last_increment(peer, edge, session, closed_set):
-                job.transfers.discard((peer, edge))
-                self.send_increment(peer, edge, increment, is_provisional=False)
-                return
         page = select_page(job.output, edge, subscription.row_offset)
         if page.tally is None or page.tally.stop == edge.stop:
             job.transfers.discard((peer, edge))
         heights = (self._store.current_height, self._epoch.height)
         result = encode_output(page, edge, heights, self._codec)
-        self._outbox.send_message(peer, replace(result, batch_checksum=self._plan.batch_checksum))
+        fields = {
+            "batch_checksum": self._plan.batch_checksum,
+            "is_speculative": self._is_speculative,
+        }
+        self._outbox.send_message(peer, replace(result, **fields))
+        if self._plan.is_current:
+            self._outbox.send_trailer(peer)
         yield 0 if page.tally is None else CODEC_NANOSECONDS * page.tally.entry_count

@@ -64,13 +64,13 @@ class InputRequester:
         if self._detector.watch_peer(executor):
             self.send_request(job, edge, executor)
 
-    def send_request(self, job: Job, edge: Edge, executor: int, lacks_base: bool = False) -> None:
+    def send_request(self, job: Job, edge: Edge, executor: int) -> None:
         height, unreachable, buffers = self._epoch.height, job.unreachable, self._table.buffers
         if self._graph.get_kind(edge.task) is TaskKind.COUNT:
             unreachable &= self._epoch.layout.cells[edge.task.group].voters
         row_offset = buffers[edge].row_count if edge in buffers else 0
         # A changed request is sent at once.
-        key = (edge, unreachable, job.is_substitute_allowed, row_offset, lacks_base)
+        key = (edge, unreachable, job.is_substitute_allowed, row_offset)
         if job.retries.should_transmit(key, executor):
             request = TaskRequest(
                 self._store.current_height,
@@ -82,7 +82,7 @@ class InputRequester:
                 job.permission,
                 row_offset,
                 self._plan.batch_checksum,
-                lacks_base,
+                self._table.is_speculative,
             )
             self._outbox.send_message(executor, request)
 

@@ -4,6 +4,10 @@ Without faults, each output is pushed to the tasks that need it. If the labels a
 proposer *demands* the root task. A demanded task requests each missing input from the first
 reachable executor of that input, for which the request is a demand in turn. So only what is
 missing is recomputed. A client's read of an old tally is a demand too.
+
+The tasks of the current height are *speculative*: they start when a holder accepts the entry that
+closes its cell, and so run while that entry commits. Each output names its votes by a checksum, and
+the proposer takes only labels whose checksum is that of the committed closed sets.
 """
 
 from collections.abc import Callable
@@ -22,7 +26,8 @@ from tallynet.protocol.records.cell_log import (
 )
 from tallynet.protocol.records.permission import TallyPermission
 from tallynet.protocol.records.serialization import RemoteProtocolError
-from tallynet.protocol.services.tallying.count_stream import CountStream, Increment, StreamBuffer
+from tallynet.protocol.services.tallying.count_stream import MAX_WATCHED_CONSUMER_COUNT, CountStream
+from tallynet.protocol.services.tallying.count_streams import CountStreams
 from tallynet.protocol.services.tallying.count_tasks import CountTasks
 from tallynet.protocol.services.tallying.height_counts import HeightCounts
 from tallynet.protocol.services.tallying.ledger_sums import LedgerSource
@@ -46,9 +51,6 @@ from tallynet.tally.codec import VectorCodec
 from tallynet.tally.paged_tally import PagedTally
 from tallynet.tally.steps import Steps
 
-# With more consumers for each count, as above 9 cells, the pings that probe them in advance delay
-# every round. A lost one is then found by the requests. See journal/decisions/scale-real.md.
-MAX_PROBED_CONSUMER_COUNT = 3
 MAX_READ_COPIES = 2  # of a tally, in the jobs of overlapping reads
 
 
@@ -83,24 +85,11 @@ class TaskRunner:
         self._codec = codec
         self._blobs = blobs
         self._is_tally_lost = is_tally_lost
-        self._table = JobTable(detector, random, plan)
-        self._jobs = self._table.jobs
-        self._requester = InputRequester(environment, detector, plan, store, self._table)
-        self._publisher = OutputPublisher(
-            environment, detector, plan, store, codec, self._work, self._add_local_input
-        )
-        self._count_tasks = CountTasks(
-            environment,
-            detector,
-            plan,
-            store,
-            counts,
-            reconstruction,
-            self._requester,
-            self._finish_job,
-        )
-        self._stream_buffers: dict[Edge, StreamBuffer] = {}
+        self._environment = environment
+        self._random = random
+        self._reconstruction = reconstruction
         self._is_current = plan.is_current
+        self._start_jobs(is_speculative=plan.is_current)
         cell = self._epoch.layout.get_cell(self._index)
         if self._is_current and cell and self._index in cell.holders[: cell.slice_count]:
             self._get_job(Task(0, cell.index, cell.holders.index(self._index)))
@@ -138,46 +127,48 @@ class TaskRunner:
     def start_counting(self, cell_index: int, slice_index: int) -> None:
         """Count the slice once the cell has closed, and push the output to its consumers."""
         if (task := Task(0, cell_index, slice_index)) not in self._jobs:
-            for consumer, _ in self._graph.list_consumers(task):
-                if self._graph.get_kind(consumer) is TaskKind.LABEL:
-                    ((consumer, _),) = self._graph.list_consumers(consumer)
-                self._outbox.open_connection(self._plan.get_owner(consumer))
+            self._publisher.connect_consumers(task)
             self._get_job(task)
+
+    def start_streaming(self, cell_index: int, slice_index: int) -> CountStream | None:
+        """Like `start_counting`, but the whole count is computed only if it is requested."""
+        if not self._table.is_speculative:
+            return None
+        job = self._jobs.get(task := Task(0, cell_index, slice_index))
+        if job is not None and not (job.is_started or job.subscribers):
+            self._table.remove_job(task)
+            del self._count_tasks.counters[job]
+        return self.streams.get_sender(task)
 
     def prepare_counting(self) -> None:
         """Count the slices that are here. Meant for the time in which the cell's log commits."""
         self._count_tasks.count_backlogs()
 
-    def stream_count(self, cell_index: int, slice_index: int, admissions: Admissions) -> None:
-        """Send the count of most of `admissions`, which are in the order of the cell's log.
-
-        Repeat the call on every tick, so that a consumer's substitute gets it too. The last
-        increment is small, so a standby that has streamed sends it without waiting for a failure.
-        """
-        task, graph = Task(0, cell_index, slice_index), self._graph
-        consumers = graph.list_consumers(task)
-        is_merged = graph.get_kind(consumers[0][0]) is TaskKind.MERGE
-        is_cheap = self._store.allows_hedges and len(consumers) <= MAX_PROBED_CONSUMER_COUNT
-        if not (is_merged and is_cheap) or self._store.get_closed_set(cell_index) is not None:
-            return
-        if (stream := self._publisher.streams.get(task)) is None:
-            stream = self._publisher.streams[task] = CountStream(
-                self._store.fragment_store, self._codec, slice_index, *graph.get_range(task)
-            )
-        if stream.add_admissions(admissions):
-            self._count_tasks.counters[self._get_job(task)].count_backlog()
-        for consumer, edge in consumers if stream.is_started else ():
-            if (peer := self._publisher.list_recipients(consumer)[0]) != self._index and (
-                increment := stream.take_increment(peer, edge, self._detector.get_session(peer))
-            ):
-                self._publisher.send_increment(peer, edge, increment, is_provisional=True)
+    def handle_accepted_close(self, cell_index: int, admissions: Admissions) -> None:
+        if self._table.is_speculative:
+            self._count_tasks.add_accepted_set(cell_index, admissions)
 
     def handle_closed_set(self) -> None:
+        if self._count_tasks.has_dropped_entry:
+            self.end_speculation()
         self._count_tasks.handle_closed_set()
+
+    def end_speculation(self) -> None:
+        """Forget all inputs and outputs, since one has counted an entry that was not committed.
+
+        From now on this peer takes no speculative input, and its requests have the same effect on
+        their receivers. So the proposer's demand recomputes the labels from the closed sets.
+        """
+        if self._table.is_speculative:
+            self._outbox.count_mark(Mark.SPECULATION_FAILED)
+            self._work.cancel_steps()
+            self._counts.discard_outputs()
+            self._start_jobs(is_speculative=False)
+            self._clock.schedule_check(self._clock.now)
 
     def probe_consumers(self, closing_time: float) -> None:
         """Push each output to a substitute too, if its consumer is silent since `closing_time`."""
-        if self._store.allows_hedges and self._graph.count_fanout <= MAX_PROBED_CONSUMER_COUNT:
+        if self._store.allows_hedges and self._graph.count_fanout <= MAX_WATCHED_CONSUMER_COUNT:
             self._publisher.closing_time = closing_time
             for job in list(self._jobs.values()):
                 self._publisher.push_output(job)
@@ -228,8 +219,10 @@ class TaskRunner:
         edge, row_offset = request.edge, request.row_offset
         if edge.start + row_offset >= edge.stop:
             raise RemoteProtocolError(f"row_offset is {row_offset}; {edge} has no such row")
-        job, job_id = self._get_job(edge.task), 0 if self._is_current else request.job_id
-        job.subscribers[sender, edge] = Subscription(job_id, row_offset, request.lacks_base)
+        if not request.allows_speculation:
+            self.end_speculation()
+        job, job_id = self._get_job(edge.task), 0 if request.allows_speculation else request.job_id
+        job.subscribers[sender, edge] = Subscription(job_id, row_offset)
         # A fold that waits for its executors must not hold back a read of the same tasks.
         is_read = not self._is_current and self._clock.now < job.demand_expiry
         job.is_substitute_allowed = request.is_substitute_allowed or (
@@ -242,13 +235,12 @@ class TaskRunner:
     def handle_result(self, sender: int, result: TaskResult) -> None:
         if result.voter_count > (limit := self._plan.max_voter_count):
             raise RemoteProtocolError(f"voter_count is {result.voter_count}; expected 0 to {limit}")
+        if result.is_speculative and not self._table.is_speculative:
+            return
         if not (jobs := self._find_waiting_jobs(edge := result.edge)):
             return
         is_stale = result.height < self._store.current_height
         if is_stale and self._graph.get_kind(edge.task) in FOLD_KINDS:
-            return
-        if result.is_provisional or result.base_checksum is not None:
-            self._add_increment(jobs[0], sender, result)
             return
         # A whole output replaces any pages.
         buffer = (result.page and self._table.buffers.get(edge)) or PageBuffer(edge)
@@ -271,6 +263,29 @@ class TaskRunner:
                 self._request_inputs(job)
             elif job.task is None and key in self._jobs:
                 self._table.remove_job(key)
+
+    def _start_jobs(self, is_speculative: bool) -> None:
+        environment, detector = self._environment, self._detector
+        plan, store, codec, work = self._plan, self._store, self._codec, self._work
+        self._table = JobTable(detector, self._random, plan, is_speculative)
+        self._jobs = self._table.jobs
+        self._requester = InputRequester(environment, detector, plan, store, self._table)
+        self._publisher = OutputPublisher(
+            environment, detector, plan, store, codec, work, is_speculative, self._add_local_input
+        )
+        self._count_tasks = CountTasks(
+            environment,
+            detector,
+            plan,
+            store,
+            self._counts,
+            self._reconstruction,
+            self._requester,
+            self._finish_job,
+        )
+        self.streams = CountStreams(
+            environment, detector, plan, store, codec, work, self._await_stream, self._add_input
+        )
 
     def _get_job(self, task: Task) -> Job:
         return self._jobs.get(task) or self._add_job(task, self._graph.list_inputs(task))
@@ -320,7 +335,13 @@ class TaskRunner:
         else:
             self._start_if_ready(job)
         for edge, output in job.inputs.items():
-            if output is None:
+            # The last increment of a stream is pushed by two senders.
+            if output is None and (
+                edge not in self.streams.buffers
+                or self._clock.check_deadline(
+                    job.demand_start + self._detector.hedge_timeout_seconds
+                )
+            ):
                 self._requester.request_input(job, edge)
         if self._is_tally_lost() or self._requester.has_lost_input(job):
             self._requester.send_refusals(job, is_lost=True)
@@ -332,27 +353,19 @@ class TaskRunner:
                     self._get_job(consumer)
         return self._table.waiting_jobs.get(edge, [])
 
-    def _add_increment(self, job: Job, sender: int, result: TaskResult) -> None:
-        edge = result.edge
-        if self._graph.get_kind(edge.task) is not TaskKind.COUNT or result.page is not None:
-            raise RemoteProtocolError(f"an increment of {edge} is not one page of a count")
-        output = decode_output(result, TaskKind.COUNT, self._codec, self._settings)
-        buffer = self._stream_buffers.setdefault(edge, StreamBuffer(edge))
-        total = buffer.add_increment(sender, Increment(result.base_checksum, output))
-        if result.is_provisional:
-            return
-        if total is None:
-            self._outbox.count_mark(Mark.INCREMENT_MISSED)
-            self._requester.send_request(job, edge, sender, lacks_base=True)
-        else:
-            self._add_input(edge, total)
+    def _await_stream(self, edge: Edge) -> bool:
+        jobs = self._find_waiting_jobs(edge) if self._table.is_speculative else []
+        if jobs and jobs[0].task is not None and edge not in self.streams.buffers:
+            self._publisher.has_standby_executors = True
+            self._publisher.connect_consumers(jobs[0].task)
+        return bool(jobs)
 
     def _add_local_input(self, edge: Edge, output: Output) -> None:
         if self._find_waiting_jobs(edge):
             self._add_input(edge, output.select_edge(edge))
 
     def _add_input(self, edge: Edge, output: Output) -> None:
-        self._stream_buffers.pop(edge, None)
+        self.streams.buffers.pop(edge, None)
         for job in self._table.take_waiting_jobs(edge):
             job.inputs[edge] = output
             self._start_if_ready(job)
@@ -405,11 +418,13 @@ class TaskRunner:
             return
         servers = self._epoch.registry.servers
         if 2 * len(silent := servers & self._detector.suspected) >= len(servers):
-            self._requester.refuse_if_inconclusive(
-                job, silent
-            )  # another executor may reach more keepers
+            # Another executor may reach more keepers.
+            self._requester.refuse_if_inconclusive(job, silent)
 
     def _finish_job(self, job: Job, output: Output | None) -> None:
+        if output is None and self._table.is_speculative:  # its inputs count different votes
+            self.end_speculation()
+            return
         job.output = output
         if job.task is None and self._plan.batch is None:
             self._outbox.notify_progress()

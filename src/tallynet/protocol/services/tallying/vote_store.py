@@ -139,9 +139,11 @@ class VoteStore:
         )
 
     def estimate_fragment_bytes(self, vote: tuple[int, VoteId] | None = None) -> int:
-        """Return the size of a stored fragment of the vote, else of another vote, else 0."""
-        locations = (vote and self.fragments.get(vote)) or next(iter(self.fragments.values()), {})
-        return next((location.byte_count for location in locations.values()), 0)
+        """Return the size of a stored fragment of the vote, else the mean size, else 0."""
+        sizes = (
+            item.byte_count for item in (self.fragments.get(vote, {}) if vote else {}).values()
+        )
+        return next(sizes, self.fragment_store.mean_fragment_bytes)
 
     def add_fragments(self, fragments: list[Fragment]) -> None:
         """Keep `fragments` in memory until `save_fragments`. A stored one is never replaced."""
