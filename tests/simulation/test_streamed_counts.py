@@ -257,3 +257,14 @@ def test_dropped_closing_entry_is_in_no_tally(vote_interval_seconds, holders_per
     assert voter not in simulation.wait_for_round(1, 30).counted
     assert simulation.count_marks()[Mark.SPECULATION_FAILED] and not list_abort_reasons(simulation)
     read_tally(simulation, min(informed), 1)
+
+
+def test_standby_in_a_single_cell_sends_its_labels_without_a_failure():
+    simulation, last_voters, messages = start_voting(holders_per_cell=24)
+    holders = list_executors(simulation, COUNT_TASK)[:2]
+    assert get_status(simulation, 0).proposer not in holders
+
+    run_round(simulation, last_voters)
+
+    results = select_messages(messages, TaskResult)
+    assert {peer for peer, _, m in results if m.edge.task == Task(1, 0, 0)} == set(holders)

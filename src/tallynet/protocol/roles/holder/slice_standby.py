@@ -1,9 +1,10 @@
 """Keeps this holder able to count its slices at once when the cell closes.
 
 Each slice has a holder that counts it and a standby, which are its first two holders that are
-present. Both fetch what they lack of it during the voting. Toward the end, the standby probes the
-other one, and counts the slice too if that one is overdue or much slower. For large votes the links
-have no spare capacity, so the standby does nothing. See journal/decisions/hedges.md.
+present. Both fetch what they lack of it during the voting. The standby counts the slice too, if
+it need send only the labels. Otherwise it probes the other one toward the end, and counts if that
+one is overdue or much slower. For large votes the links have no spare capacity, so the standby does
+nothing. See journal/decisions/hedges.md.
 
 If the voting lasts and there are several cells, the count is streamed instead (count_stream.py).
 Both then need only the slices of the votes that their consumers lack.
@@ -19,6 +20,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.placement.layout import Cell
+from tallynet.protocol.placement.task_graph import Task, TaskKind
 from tallynet.protocol.records.cell_log import Admissions, CellState
 from tallynet.protocol.services.tallying.count_stream import (
     MIN_CUT_DISTANCE,
@@ -105,9 +107,10 @@ class SliceStandby:
             self._closed_time = min(self._closed_time, self._clock.now)
         # By then an executor that fell silent before the close is overdue.
         end_time = self._closed_time + 2 * self._detector.hedge_timeout_seconds
-        if not self._assignments or self._clock.now > end_time:
-            return
-        for slice_index, assignment in self._assignments.items():
+        is_late = self._clock.now > end_time
+        for slice_index, assignment in (self._assignments or {}).items():
+            if is_late and not (assignment.stream and assignment.gap_times):
+                continue
             if self.is_streaming:
                 assignment.stream = self._runner.start_streaming(self._cell.index, slice_index)
             if assignment.stream is not None:
@@ -120,7 +123,7 @@ class SliceStandby:
                     is_ending and self._should_replace_executor(assignment)
                 ):
                     self._runner.start_counting(self._cell.index, slice_index)
-        if self._is_closed:
+        if self._is_closed and self._assignments:
             self._runner.handle_accepted_close(self._cell.index, self._admissions)
 
     def _stream_slice(
@@ -130,9 +133,9 @@ class SliceStandby:
         admissions = self._admissions if closed_set is None else closed_set
         is_closed = self._is_closed or closed_set is not None
         is_standby = assignment.executor != self._index
-        is_active = self._clock.now < self._activity_time + self._timing.demand_lease_seconds
-        if not (is_active or closed_set):  # no consumer is watched in a round of hours
-            return
+        activity_time = self._activity_time if closed_set is None else self._closed_time
+        if self._clock.now >= activity_time + self._timing.demand_lease_seconds:
+            return  # no consumer is watched in a round of hours
         stream.set_log(admissions, is_closed, is_ending)
         if is_standby and not (is_ending or is_closed):
             return
@@ -196,8 +199,9 @@ class SliceStandby:
             return False
         executor, slow_holders = assignment.executor, self._cell.slow_holders
         is_faster = executor in slow_holders and self._index not in slow_holders
+        is_cheap = self._store.epoch.graph.get_kind(Task(1, 0, 0)) is TaskKind.LABEL
         if not self._admissions or (
-            not is_faster and self._detector.probe_peer(executor, self._activity_time)
+            not (is_faster or is_cheap) and self._detector.probe_peer(executor, self._activity_time)
         ):
             return False
         self._outbox.count_mark(Mark.STANDBY_COUNTED)
