@@ -15,6 +15,7 @@ from tests.simulation.support import (
     FIXED_RATES,
     admit_votes,
     count_sent_messages,
+    cut_links,
     get_status,
     request_checkpoint,
     run_round,
@@ -48,6 +49,35 @@ def test_cell_closes_10_seconds_after_the_last_message_of_a_voter(kind):
     simulation.scheduler.advance_time(3)
     simulation.cut_off_peers([VOTER])
     wait_for_close(simulation, 10.6)
+
+
+def start_outage_after_announcement(submit_delay_seconds):
+    """The leader gets the announcement of a voter that has a lease, and no holder its vote."""
+    simulation, leader = start_with_late_voter()
+    admit_votes(simulation, SERVERS)
+    simulation.scheduler.advance_time(submit_delay_seconds)
+    tracker = simulation.nodes[leader].process.peer._attempt.cell_leader._tracker
+    upload_cut = cut_links(simulation, [VOTER], set(SERVERS) - {leader})
+    submit_votes(simulation, [VOTER])
+    while VOTER not in tracker.announced:
+        simulation.scheduler.advance_time(0.005)
+    simulation.network.remove_cut(upload_cut)
+    return simulation, simulation.cut_off_peers([VOTER])
+
+
+def test_cell_closes_10_seconds_after_the_announcement_of_a_voter_with_a_lease():
+    simulation, _ = start_outage_after_announcement(3)
+    wait_for_close(simulation, 10.6)
+    assert VOTER not in simulation.wait_for_round(1, 60).counted
+
+
+@pytest.mark.parametrize("submit_delay_seconds", [2.1, 2.4, 2.7, 3.0])
+def test_outage_of_6_seconds_during_the_upload_excludes_no_voter(submit_delay_seconds):
+    simulation, cut = start_outage_after_announcement(submit_delay_seconds)
+    simulation.scheduler.advance_time(6)
+    simulation.network.remove_cut(cut)
+
+    assert VOTER in simulation.wait_for_round(1, 60).counted
 
 
 def test_cell_closes_16_seconds_after_the_first_vote_without_a_lease():

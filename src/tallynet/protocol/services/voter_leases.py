@@ -36,6 +36,7 @@ class VoterLeases:
         self._attempt = (self._history.epoch.round_number, self._history.epoch.attempt)
         self._start_time = math.inf  # when a leader of the cell first requested leases
         self._due_times: dict[int, float] = {}  # by voter: of its next renewal
+        self._renewing_voters: set[int] = set()
         self._retries = self._detector.create_retries()
         self._informed_sessions: dict[int, int] = {}  # by leader that has been sent `_start_time`
         self._renewal_time = -math.inf  # of this peer's next renewal
@@ -84,16 +85,21 @@ class VoterLeases:
 
     def handle_renewal(self, sender: int, renewal: LeaseRenewal) -> None:
         self._extend_lease(renewal.voter, renewal.interval_seconds)
+        if sender == renewal.voter:
+            self._renewing_voters.add(sender)
 
     def handle_announcement(self, voter: int, request: AdmitRequest, leader: int | None) -> None:
-        """A voter with a pending vote pings its leader, but its upload can delay those pings.
+        """A voter with a pending vote pings its leader or renews, but its upload can delay that.
 
         `leader` is the first candidate that this peer reaches. The voter may not reach that one.
         """
         if (member := self._history.epoch.registry.members[voter]).is_dialable:
             return
         seconds = estimate_upload_seconds(member, request.vote_bytes)
-        self._extend_lease(voter, seconds + self._timing.ping_interval_seconds)
+        interval = self._timing.ping_interval_seconds
+        if voter in self._renewing_voters:
+            interval = self._timing.compute_renewal_interval(0)
+        self._extend_lease(voter, seconds + interval)
         if leader is not None and leader != self._index:
             seconds += self._timing.max_retry_delay_seconds  # until the voter repeats `request`
             renewal = LeaseRenewal(self._history.height, voter, math.ceil(seconds))
