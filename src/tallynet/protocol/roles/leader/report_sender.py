@@ -27,6 +27,7 @@ class ReportSender:
     ) -> None:
         """`acceptor_count` is that of the cell."""
         self._clock = environment.clock
+        self._outbox = environment.outbox
         self._router = router
         self._has_proposal = has_proposal
         quorum = compute_share(acceptor_count, environment.identity.settings.quorum_percent)
@@ -55,6 +56,8 @@ class ReportSender:
                 self._retries.should_transmit(rank, recipient) or is_changed
             ):
                 self._router.send_report(recipient, report)
+                if is_awaited and is_changed:
+                    self._outbox.send_trailer(recipient)
 
     def _list_blocked_proposers(self, unreachable: PeerSet) -> list[int]:
         """Return the proposers that find no quorum, oldest first, if this cell sees one."""

@@ -469,6 +469,8 @@ class Supervisor:
             ):
                 request = CloseRequest(self._epoch.height, level, group & cells, stage, progress)
                 self._outbox.send_message(recipient, request)
+                if self._phase is Phase.DRAINING:
+                    self._outbox.send_trailer(recipient)
                 # The cell's voters may follow a backup, if they do not reach the first candidate.
                 router.send_to_reporters(request, excluded_peer=recipient)
 
