@@ -82,7 +82,7 @@ def test_report_about_another_cell_is_refused(fields):
 
 def test_subtree_lists_exactly_the_descendants_of_its_node():
     def list_owners(node):
-        below = (peer for child in LAYOUT.get_child_nodes(node) for peer in list_owners(child))
+        below = (peer for child in LAYOUT.tree.get_child_nodes(node) for peer in list_owners(child))
         return [LAYOUT.ranked[node], *below]
 
     for node in range(len(LAYOUT.ranked)):

@@ -35,14 +35,17 @@ def build_layout(registry, absent=(), absent_at_rebalance=(), settings=DEFAULT_S
 
 
 def is_relay(layout, peer):
-    return bool(layout.get_child_nodes(layout.get_node(peer)))
+    return bool(layout.tree.get_child_nodes(layout.get_node(peer)))
 
 
 def list_connections(layout):
     """Return the relay edges, the task edges and the edges from voters to their cell leaders."""
     graph, ranked = TaskGraph(DEFAULT_SETTINGS, layout), layout.ranked
     return (
-        {(ranked[layout.get_parent_node(node)], ranked[node]) for node in range(6, len(ranked))},
+        {
+            (ranked[layout.tree.get_parent_node(node)], ranked[node])
+            for node in range(6, len(ranked))
+        },
         {(peer, consumer) for peer in ranked for consumer in graph.list_consuming_peers(peer, 2)},
         {(voter, next(layout.get_cell(voter).iterate_leaders(2))) for voter in ranked},
     )
@@ -108,7 +111,7 @@ def test_unreachable_peers_have_no_role_and_cells_stay_durable(seed):
     assert layout.has_enough_replacements()
     sources = {peer for now in range(0, 50_000, 120) for peer in layout.iterate_sources(0, now)}
     assert sorted(layout.ranked) == sorted(sources) == peers
-    inner_nodes = [node for node in range(len(peers)) if layout.get_child_nodes(node)]
+    inner_nodes = [node for node in range(len(peers)) if layout.tree.get_child_nodes(node)]
     servers = {layout.ranked[node] for node in inner_nodes}
     servers |= {peer for offset in peers for peer in islice(layout.iterate_workers(offset), 4)}
     servers |= {holder for cell in layout.cells for holder in cell.holders}
@@ -148,7 +151,7 @@ def test_first_backup_leader_is_fast_and_the_next_ones_are_not_low_bandwidth(hei
 def test_substitutes_of_relays_are_fast_and_spread_over_other_peers():
     registry = build_registry(1_000)
     layout = build_layout(registry)
-    inner_nodes = [node for node in range(1_000) if layout.get_child_nodes(node)]
+    inner_nodes = [node for node in range(1_000) if layout.tree.get_child_nodes(node)]
     candidates = [list(islice(layout.iterate_node_candidates(n), 2, 10)) for n in inner_nodes]
     substitutes = {peer for peers in candidates for peer in peers}
     assert {registry.members[peer].uplink_kbps for peer in substitutes} == {5_000}
@@ -169,13 +172,13 @@ def test_standby_parent_is_connected_to_the_children_and_shares_no_ancestor(peer
     layout = build_layout(build_registry(peer_count))
 
     def find_top_node(node):
-        parent = layout.get_parent_node(node)
+        parent = layout.tree.get_parent_node(node)
         return node if parent < 0 else find_top_node(parent)
 
     for node in range(6, peer_count):
-        parent = layout.get_parent_node(node)
-        standby = layout.get_standby_node(parent)
-        assert node in layout.list_standby_children(standby)
+        parent = layout.tree.get_parent_node(node)
+        standby = layout.tree.get_standby_node(parent)
+        assert node in layout.tree.list_standby_children(standby)
         if peer_count == 1_000:
             assert (
                 list(islice(layout.iterate_node_candidates(parent), 2))[1] == layout.ranked[standby]

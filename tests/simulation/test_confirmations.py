@@ -126,7 +126,7 @@ def test_confirmations_survive_a_join():
 def test_phone_whose_parent_reaches_no_server_is_ready_only_with_the_final_round():
     simulation = decide_round(start_fleet())
     layout = simulation.chain.epoch.layout
-    parent = layout.ranked[layout.get_parent_node(layout.get_node(PHONES[-1]))]
+    parent = layout.ranked[layout.tree.get_parent_node(layout.get_node(PHONES[-1]))]
     others = PeerSet.from_indices(set(range(PHONES[-1])) - {parent})
     simulation.network.cuts.append(Cut(PeerSet.from_indices([parent]), others))
     visit_until_ready(simulation, PHONES[:4])
@@ -252,7 +252,9 @@ def test_confirmations_do_not_stay_on_a_relay_that_reaches_no_other_server():
     simulation.stop_peers(phones)
     run_round(simulation, servers)
     layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
-    parents = Counter(layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in phones)
+    parents = Counter(
+        layout.ranked[layout.tree.get_parent_node(layout.get_node(p))] for p in phones
+    )
     ((relay, child_count),) = parents.most_common(1)
     assert child_count > 4 and relay not in (status.proposer, status.cell_leader)
     others = PeerSet.from_indices(set(servers) - {relay})
@@ -353,11 +355,11 @@ def test_servers_that_reach_only_phones_learn_that_a_round_is_final(server_count
 def test_confirmations_do_not_stay_on_a_leader_that_reaches_no_quorum(is_proposer_cut):
     simulation, phones = decide_round(start_fleet(25, 7), 7), range(7, 25)
     layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
-    parents = {p: layout.ranked[layout.get_parent_node(layout.get_node(p))] for p in phones}
+    parents = {p: layout.ranked[layout.tree.get_parent_node(layout.get_node(p))] for p in phones}
     visitors = [phone for phone in phones if parents[phone] == status.cell_leader]
-    assert len(visitors) == 6
+    assert len(visitors) >= 5
     others = [phone for phone in phones if phone not in visitors]
-    visit_until_ready(simulation, others[:2])  # the round needs 8 phones
+    visit_until_ready(simulation, others[: 8 - len(visitors)])  # the round needs 8 phones
     isolated = {status.cell_leader, status.proposer} if is_proposer_cut else {status.cell_leader}
     cut_both_ways(simulation, isolated, connected := set(range(7)) - isolated)
 

@@ -67,7 +67,7 @@ def start_fleet_with_unreachable_relays():
     simulation = start_mixed_fleet(24, 60, relay_fanout=3)
     layout, status = simulation.chain.epoch.layout, get_status(simulation, 0)
     phones = set(range(24, 60))
-    relays = {layout.ranked[layout.get_parent_node(layout.get_node(peer))] for peer in phones}
+    relays = {layout.ranked[layout.tree.get_parent_node(layout.get_node(peer))] for peer in phones}
     cut_links(simulation, relays - {status.proposer, status.cell_leader}, phones)
     return simulation
 
@@ -88,7 +88,7 @@ def test_heartbeats_count_the_children_that_reach_only_a_substitute():
 def test_quorum_includes_a_single_child_that_its_relay_misses(server_count):
     simulation = start_mixed_fleet(server_count, 20, relay_fanout=3, quorum_percent=100)
     layout = simulation.chain.epoch.layout
-    child, relay = layout.ranked[15], layout.ranked[layout.get_parent_node(15)]
+    child, relay = layout.ranked[15], layout.ranked[layout.tree.get_parent_node(15)]
     admit_votes(simulation, [child])
     cut_links(simulation, [relay], [child])
     submit_votes(simulation, set(range(20)) - {child})

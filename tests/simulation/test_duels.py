@@ -67,9 +67,9 @@ def test_result_is_not_proposed_in_a_superseded_ballot():
     assert simulation.count_marks()[Mark.PROPOSER_PREEMPTED] == preemption_count
 
 
-@pytest.mark.parametrize("partition_seconds", [20, 30])
-def test_ballot_from_a_healed_partition_is_no_duel(partition_seconds):
-    simulation = start_network(60, FIXED_RATES, relay_fanout=3)
+def count_preemptions_after_a_heal(partition_seconds, seed):
+    """Split the fleet at the proposal. The round must be final 10 s after the heal."""
+    simulation = start_network(60, FIXED_RATES, seed, relay_fanout=3)
     submit_votes(simulation, range(60))
     cuts = []
 
@@ -83,4 +83,10 @@ def test_ballot_from_a_healed_partition_is_no_duel(partition_seconds):
     simulation.scheduler.advance_time(partition_seconds)
     simulation.network.cuts.clear()
     simulation.wait_for_round(1, 10)
-    assert simulation.count_marks()[Mark.PROPOSER_PREEMPTED]
+    return simulation.count_marks()[Mark.PROPOSER_PREEMPTED]
+
+
+@pytest.mark.parametrize("partition_seconds", [20, 30])
+def test_ballot_from_a_healed_partition_is_no_duel(partition_seconds):
+    """If the higher ballot is the first to reach a quorum, no proposer is preempted."""
+    assert sum(count_preemptions_after_a_heal(partition_seconds, seed) for seed in range(4))

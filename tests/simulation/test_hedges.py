@@ -90,7 +90,7 @@ def test_peer_with_two_silent_relay_parents_gets_the_decision_from_its_cell(is_h
     simulation = start_second_round()
     layout = simulation.chain.epoch.layout
     peer = layout.cells[0].holders[-1] if is_holder else LAST_VOTER
-    parent = layout.ranked[layout.get_parent_node(layout.get_node(peer))]
+    parent = layout.ranked[layout.tree.get_parent_node(layout.get_node(peer))]
     parents = [parent, *layout.list_standby_parents(peer)]
     admit_votes(simulation, range(LAST_VOTER))
     simulation.cut_off_peers(parents)
@@ -248,7 +248,7 @@ def test_idle_peers_ping_few_lost_relays():
 def test_outbound_only_peer_calls_each_relay_candidate_that_returns():
     simulation = start_second_round()
     layout, interval = simulation.chain.epoch.layout, FIXED_RATES.heartbeat_interval_seconds
-    parent = layout.get_parent_node(layout.get_node(LAST_VOTER))
+    parent = layout.tree.get_parent_node(layout.get_node(LAST_VOTER))
     candidates = list(dict.fromkeys(layout.iterate_node_candidates(parent)))[:6]
     simulation.stop_peers(candidates)
     simulation.scheduler.advance_time(6 * interval)

@@ -111,7 +111,7 @@ def test_peer_catches_up_although_its_only_contact_is_removed_and_still_answers(
     simulation = start_network(members, FIXED_RATES, relay_fanout=3)
     layout, height = simulation.chain.epoch.layout, simulation.chain.epoch.height
     leader = next(layout.cells[0].iterate_leaders(height))
-    child = layout.ranked[layout.get_child_nodes(layout.get_node(leader))[-1]]
+    child = layout.ranked[layout.tree.get_child_nodes(layout.get_node(leader))[-1]]
     assert not members[child].accepts_inbound
     simulation.stop_peers([child])
     cut = simulation.cut_off_peers([leader])

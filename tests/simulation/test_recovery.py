@@ -30,7 +30,7 @@ from tallynet.protocol.messages.tallying import (
 )
 from tallynet.protocol.placement import delegation
 from tallynet.protocol.roles.maintenance import catch_up
-from tallynet.protocol.services.routing import chunked_request, relay
+from tallynet.protocol.services.routing import chunked_request, relay_servers
 from tallynet.protocol.services.tallying import reconstruction
 from tallynet.simulation.budgets import count_interruptions
 from tallynet.simulation.network import Cut
@@ -270,7 +270,7 @@ def start_network_with_chunks(chunk_seconds=0.0):
 def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
     simulation = start_network_with_chunks()
     layout = simulation.chain.epoch.layout
-    node = layout.get_child_nodes(0)[0]
+    node = layout.tree.get_child_nodes(0)[0]
     _, standby = itertools.islice(layout.iterate_node_candidates(node), 2)
     requests = record_messages(simulation, RelayRequest)
     simulation.network.lost_types.add(RelayReply)
@@ -282,14 +282,14 @@ def test_substitute_that_has_accepted_the_proposal_sends_its_chunks_at_once():
     simulation.scheduler.advance_time(0.1)
 
     nodes = {chunk.node for sender, _, chunk in chunks if sender == standby}
-    assert nodes >= set(layout.get_child_nodes(node)) - {layout.get_node(standby)}
+    assert nodes >= set(layout.tree.get_child_nodes(node)) - {layout.get_node(standby)}
 
 
 def test_large_proposal_goes_to_a_spare_and_not_to_the_standby(monkeypatch):
-    monkeypatch.setattr(relay, "LARGE_CHUNK_COUNT", 0)
+    monkeypatch.setattr(relay_servers, "LARGE_CHUNK_COUNT", 0)
     simulation = start_network_with_chunks()
     layout = simulation.chain.epoch.layout
-    node = layout.get_child_nodes(0)[0]
+    node = layout.tree.get_child_nodes(0)[0]
     owner, standby, spare = itertools.islice(layout.iterate_node_candidates(node), 3)
     simulation.stop_peers([owner])
     chunks = record_messages(simulation, RelayChunk)

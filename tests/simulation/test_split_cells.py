@@ -180,7 +180,7 @@ def test_backups_hide_no_lost_quorum():
 def test_idle_peers_count_the_children_that_miss_a_running_parent():
     simulation = start_network(12, FIXED_RATES, relay_fanout=3)
     layout = simulation.chain.epoch.layout
-    parent, child = layout.ranked[0], layout.ranked[layout.get_child_nodes(0)[0]]
+    parent, child = layout.ranked[0], layout.ranked[layout.tree.get_child_nodes(0)[0]]
     cut_links(simulation, [parent], [child])
     simulation.scheduler.advance_time(120)
 

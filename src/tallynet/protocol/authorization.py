@@ -31,7 +31,7 @@ from tallynet.protocol.messages import (
 )
 from tallynet.protocol.messages.base import Message, TallyMessage
 from tallynet.protocol.phone_authorization import MAX_OWN_REQUEST_LEVEL, PHONE_RULES, Phone
-from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.task_graph import Edge
 from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.keyring import Keyring
@@ -182,9 +182,9 @@ class Sender:
         """A server can also take the place of a child, and so reach its grandchildren."""
         if message.node >= len(self._layout.ranked):
             return False
-        parent = self._layout.get_parent_node(message.node)
+        parent = self._layout.tree.get_parent_node(message.node)
         return self._serves(parent, message) or (
-            parent != ROOT_NODE and self._serves(self._layout.get_parent_node(parent), message)
+            parent != ROOT_NODE and self._serves(self._layout.tree.get_parent_node(parent), message)
         )
 
     def is_custodian(self, message: tallying.FragmentsRequest | tallying.RestoreRequest) -> bool:

@@ -34,6 +34,7 @@ class LabellessAttempt(Attempt):
 
     def transfer_ballot_state(self, successor: Attempt) -> None:
         """The labels have arrived. One process must not use a ballot twice at one height."""
+        self.relay.end_broadcasts()
         successor.fleet_acceptor.adopt_confirmations(self.fleet_acceptor)
         successor.proposer_ballots.continue_after(self.proposer_ballots)
 

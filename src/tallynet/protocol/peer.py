@@ -366,6 +366,8 @@ class Peer:
 
     def handle_timeout(self, now: float) -> None:
         self._clock.advance_time(now)
+        if self._clock.run_due_calls():
+            return
         self._detector.record_lag(self._clock.begin_check())
         if self._is_write_stalled:
             self._outbox.count_mark(Mark.WRITE_STALLED)

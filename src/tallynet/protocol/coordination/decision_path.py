@@ -42,6 +42,7 @@ class DecisionPath:
         if self._decided is not None:
             return
         self._decided = Decided(self._epoch.height + 1, decision_hash, self._relay.tail_count)
+        self._relay.end_broadcasts()
         if self._is_intermittent:
             return
         peers = [*self._relay.list_downstream_peers(), *self._disperser.voters]

@@ -1,7 +1,8 @@
 """Time, as components see it.
 
 Components have no timers of their own. Each has a `check_timeouts` method that looks at its state
-and does what is due; the peer calls all of them at the earliest requested time.
+and does what is due; the peer calls all of them at the earliest requested time. That takes up to a
+millisecond, so the few steps that every round waits for use `call_at` instead.
 """
 
 import math
@@ -26,6 +27,9 @@ class Clock(Protocol):
     def check_deadline(self, time: float) -> bool:
         """Return whether `time` has come. If not, schedule a check for it."""
 
+    def call_at(self, time: float, callback: Callable[[], None]) -> None:
+        """Call `callback` in a later event, without a check. Its attempt may have ended by then."""
+
 
 class PeerClock:
     """The `Clock`, with the methods that only `Peer` and its `ClientRequests` call."""
@@ -39,7 +43,8 @@ class PeerClock:
         """Without `read_unix_time`, as in a simulation, the time of day is `now`."""
         self._read_unix_time = read_unix_time
         self.now = now
-        self.deadline = now
+        self.deadline = self._check_time = now  # `deadline` also covers `_calls`
+        self._calls: list[tuple[float, Callable[[], None]]] = []
         self._tick_interval_seconds = tick_interval_seconds
 
     def advance_time(self, now: float) -> None:
@@ -50,12 +55,29 @@ class PeerClock:
 
     def begin_check(self) -> float:
         """Return by how many seconds the check is late."""
-        deadline, self.deadline = self.deadline, math.inf
-        return max(0.0, self.now - deadline)
+        check_time, self._check_time = self._check_time, math.inf
+        self._update_deadline()
+        return max(0.0, self.now - check_time)
+
+    def run_due_calls(self) -> bool:
+        """Return whether they were the only reason for this event."""
+        callbacks = [callback for time, callback in self._calls if time <= self.now]
+        if not callbacks:
+            return False
+        self._calls = [call for call in self._calls if call[0] > self.now]
+        self._update_deadline()
+        for callback in callbacks:
+            callback()
+        return self.now < self._check_time
+
+    def call_at(self, time: float, callback: Callable[[], None]) -> None:
+        self._calls.append((time, callback))
+        self.deadline = min(self.deadline, max(time, self.now))
 
     def schedule_check(self, time: float) -> None:
-        if time < self.deadline:
-            self.deadline = min(self.deadline, max(time, self.now))  # a past time is no lag
+        if time < self._check_time:
+            self._check_time = min(self._check_time, max(time, self.now))  # a past time is no lag
+            self.deadline = min(self.deadline, self._check_time)
 
     def schedule_tick(self) -> None:
         self.schedule_check(self.now + self._tick_interval_seconds)
@@ -65,3 +87,6 @@ class PeerClock:
             return True
         self.schedule_check(time)
         return False
+
+    def _update_deadline(self) -> None:
+        self.deadline = min([self._check_time, *(time for time, _ in self._calls)])

@@ -26,6 +26,12 @@ from tallynet.protocol.placement.placement import (
     count_required_fragments,
     mix_integers,
 )
+from tallynet.protocol.placement.relay_tree import (
+    ROOT_NODE,
+    RelayTree,
+    build_relay_tree,
+    round_rates,
+)
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
 HEIGHTS_PER_ROTATION = 16  # leaders change this rarely so that their connections stay warm
@@ -38,7 +44,6 @@ SOURCE_ROTATION_SECONDS = 120
 # If all of them fall silent at once, the cell's idle outbound-only voters notice nothing, and the
 # next leader waits for them until the straggler timeout.
 CONNECTED_LEADER_COUNT = 3
-ROOT_NODE = -1
 
 
 def get_proposer_offset(height: int) -> int:
@@ -224,12 +229,14 @@ class Layout:
         self._is_available = members.build_mask(self.reachable - leaving) & members.dialable_mask
         self.cells = LazyCells(placement, self._is_available)
 
-        self._fanout = placement.relay_fanout
         self._relay_count = placement.relay_count
+        # Every relay waits for the root, so its fan-out does not follow a lack of servers.
+        self._max_top_count = min(placement.relay_fanout, 2 * settings.relay_fanout)
         # The first positions are the workers, which include the inner nodes of the relay tree.
         ranked = _swap_unavailable(
             placement.ranked_ordinals, placement.worker_count, self._is_available
         )
+        self._relay_ordinals = ranked[: self._relay_count].copy()
         self._nodes = np.empty(len(members), np.int32)  # by ordinal
         self._nodes[ranked] = np.arange(len(members))
         # Unlike an array, a `memoryview` has elements of type `int`.
@@ -318,56 +325,31 @@ class Layout:
         distances = (np.argmax(ring == peer) - first_repairers) % len(ring)
         return [int(index) for index in np.flatnonzero((distances < depth).any(axis=1))]
 
-    # The relay tree is a heap over `ranked`. Whoever broadcasts acts as `ROOT_NODE`.
-
-    def check_node(self, node: int) -> None:
-        if node >= len(self.ranked):
-            raise RemoteProtocolError(f"node is {node}; the tree has {len(self.ranked)}")
-
-    def get_child_nodes(self, node: int) -> range:
-        first_child = self._fanout * (node + 1)
-        return range(first_child, min(first_child + self._fanout, len(self.ranked)))
+    @cached_property
+    def tree(self) -> RelayTree:
+        placement, count = self.placement, self._relay_count
+        planned = round_rates(placement.list_rates(placement.ranked_ordinals[: len(self._workers)]))
+        actual = round_rates(placement.list_rates(self._relay_ordinals))
+        root_kbps = sum(proposers := planned[-PROPOSER_COUNT:]) // len(proposers)
+        return build_relay_tree(
+            len(self.ranked), self._max_top_count, root_kbps, planned[:count], actual
+        )
 
     def get_node(self, peer: int) -> int | None:
         ordinal = self._find_ordinal(peer)
         return None if ordinal is None else self._nodes.item(ordinal)
 
-    def get_parent_node(self, node: int) -> int:
-        return node // self._fanout - 1
-
-    def get_standby_node(self, node: int) -> int:
-        """Return the inner node whose owner also connects to the children of inner node `node`."""
-        level = self._get_inner_level(node)
-        return level[(node - level.start + len(level) // 2) % len(level)]
-
     def list_standby_parents(self, peer: int) -> list[int]:
         """Return the standby of the peer's parent; nothing for the top level."""
         node = self.get_node(peer)
-        if node is None or (parent := self.get_parent_node(node)) == ROOT_NODE:
+        if node is None or (parent := self.tree.get_parent_node(node)) == ROOT_NODE:
             return []
-        return [self.ranked[self.get_standby_node(parent)]]
-
-    def list_standby_children(self, node: int) -> Sequence[int]:
-        """Return the nodes of which `node` is the standby parent. The top level forms a ring."""
-        top_level, children = self.get_child_nodes(ROOT_NODE), []
-        if node in top_level:
-            children.append((node + 1) % len(top_level))
-        if node < self._relay_count:
-            level = self._get_inner_level(node)
-            children += self.get_child_nodes(level[node - level.start - len(level) // 2])
-        return children
-
-    def _get_inner_level(self, node: int) -> range:
-        """Return the inner nodes at the depth of `node`. Distant ones share no ancestor."""
-        start = 0
-        while (stop := self._fanout * (start + 1)) <= node:
-            start = stop
-        return range(start, min(stop, self._relay_count))
+        return [self.ranked[self.tree.get_standby_node(parent)]]
 
     def iterate_node_candidates(self, node: int) -> Iterator[int]:
         yield self.ranked[node]
         if node < self._relay_count:
-            if (standby := self.get_standby_node(node)) != node:
+            if (standby := self.tree.get_standby_node(node)) != node:
                 yield self.ranked[standby]
             substitutes = self._relay_substitutes
             yield substitutes[-1 - node % len(substitutes)]

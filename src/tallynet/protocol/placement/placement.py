@@ -159,6 +159,11 @@ class Placement:
         kbps: int = members.uplink_kbps.item(members.get_ordinal(peer))
         return min(kbps or DEFAULT_UPLINK_KBPS, MAX_KBPS)
 
+    def list_rates(self, ordinals: Indices) -> NDArray[np.int64]:
+        """Return `get_rate` for each of `ordinals`."""
+        kbps = self.registry.members.uplink_kbps[ordinals].astype(np.int64)
+        return np.minimum(np.where(kbps > 0, kbps, DEFAULT_UPLINK_KBPS), MAX_KBPS)
+
     def find_slow_peers(self, peers: Sequence[int]) -> frozenset[int]:
         """Return those of `peers` whose uplink has at most half of their median rate."""
         rates = [self.get_rate(peer) for peer in peers]

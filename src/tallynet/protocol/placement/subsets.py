@@ -11,6 +11,8 @@ from tallynet.protocol.placement.layout import Layout
 from tallynet.protocol.placement.placement import Indices
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
+_SHORT_LIST_LENGTH = 16  # up to this, a loop is faster than NumPy on cold caches
+
 
 class Subset:
     def __init__(self, layout: Layout, peers: Indices) -> None:
@@ -27,22 +29,23 @@ class Subset:
     @classmethod
     def from_subtree(cls, layout: Layout, node: int) -> "Subset":
         """List the owners of `node` and of the nodes below it, level by level."""
-        layout.check_node(node)
-        levels, level = [], range(node, node + 1)
-        while level:
-            levels.append(layout.ranked[level.start : level.stop])
-            first, last = layout.get_child_nodes(level[0]), layout.get_child_nodes(level[-1])
-            level = range(first.start, last.stop)
-        return cls(layout, np.concatenate(levels))
+        layout.tree.check_node(node)
+        return cls(layout, np.asarray(layout.ranked)[layout.tree.list_subtree(node)])
 
     def pack_set(self, peers: PeerSet) -> PeerSet:
         """Return the positions of those of `peers` that are in the list."""
+        if peers and len(self.peers) <= _SHORT_LIST_LENGTH:
+            return PeerSet(sum(1 << i for i, peer in enumerate(self.peers.data) if peer in peers))
         return peers and PeerSet.from_mask(peers.build_mask(self._index_limit)[self.peers])
 
     def unpack_set(self, positions: PeerSet) -> PeerSet:
         if not positions:
             return positions
         check_set_limit(positions, len(self.peers), "positions")
+        if len(self.peers) <= _SHORT_LIST_LENGTH:
+            return PeerSet(
+                sum(1 << peer for i, peer in enumerate(self.peers.data) if i in positions)
+            )
         mask = np.zeros(self._index_limit, np.bool_)
         mask[self.peers] = positions.build_mask(len(self.peers))
         return PeerSet.from_mask(mask)

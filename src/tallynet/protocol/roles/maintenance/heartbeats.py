@@ -26,7 +26,7 @@ from tallynet.protocol.chain.history import History
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.messages.monitoring import Heartbeat, HeartbeatReply
-from tallynet.protocol.placement.layout import ROOT_NODE
+from tallynet.protocol.placement.relay_tree import ROOT_NODE
 from tallynet.protocol.placement.subsets import Subset, check_set_limit
 from tallynet.protocol.services.routing.blocked_proposers import MAX_BACKUP_PROPOSER_COUNT
 
@@ -147,7 +147,7 @@ class Heartbeats:
         if heartbeat.height == epoch.height and sender in epoch.registry.members:
             subtree = Subset.from_subtree(epoch.layout, heartbeat.node)
             check_set_limit(heartbeat.reachable, len(subtree.peers), "positions")
-            parent = epoch.layout.get_parent_node(heartbeat.node)
+            parent = epoch.layout.tree.get_parent_node(heartbeat.node)
             served = self._ensure_node(parent, heartbeat.is_backup)
             expiry = now + self._timing.failover_timeout_seconds
             if not heartbeat.is_backup:
@@ -239,7 +239,7 @@ class Heartbeats:
 
     def _iterate_servers(self, served: _ServedNode) -> Iterator[int]:
         epoch = self._history.epoch
-        if (parent := epoch.layout.get_parent_node(served.node)) == ROOT_NODE:
+        if (parent := epoch.layout.tree.get_parent_node(served.node)) == ROOT_NODE:
             return epoch.layout.iterate_proposers(epoch.height)
         return epoch.layout.iterate_node_candidates(parent)
 
@@ -273,6 +273,8 @@ class Heartbeats:
         if skipped := list(itertools.takewhile(lambda peer: peer != server, candidates)):
             if server is None or self._identity.certificate.is_dialable:
                 skipped = [skipped[0], self._random.choice(skipped)]
+            if server is not None and served is not self._own:  # a substitute may serve many nodes
+                skipped = [self._random.choice(skipped)]
             for peer in dict.fromkeys(skipped):
                 self._detector.send_ping(peer)
 
@@ -390,7 +392,7 @@ class Heartbeats:
         time = root.report_deadline - self._timing.heartbeat_interval_seconds
         if self._clock.now >= root.report_deadline or not self._clock.check_deadline(time):
             return False
-        children = self._history.epoch.layout.get_child_nodes(ROOT_NODE)
+        children = self._history.epoch.layout.tree.get_child_nodes(ROOT_NODE)
         reported = (child for child in children if self._list_reports(root, child))
         return self._is_below_quorum(sum(len(self._select_positions(root, c)) for c in reported))
 
@@ -400,7 +402,7 @@ class Heartbeats:
             self._history.epoch,
             self._clock.now + self._timing.heartbeat_interval_seconds,
         )
-        for child in epoch.layout.get_child_nodes(ROOT_NODE):
+        for child in epoch.layout.tree.get_child_nodes(ROOT_NODE):
             owner = epoch.layout.ranked[child]
             if epoch.is_server(owner) and owner not in self._list_reports(root, child):
                 self._outbox.send_message(
@@ -465,7 +467,7 @@ class Heartbeats:
         return loss is None or self._clock.now >= loss.time + self._detector.delays.get_delay(peer)
 
     def _count_subtree(self, served: _ServedNode) -> int:
-        children = self._history.epoch.layout.get_child_nodes(served.node)
+        children = self._history.epoch.layout.tree.get_child_nodes(served.node)
         counts = (len(self._select_positions(served, child)) for child in children)
         return self._is_counted(served) + sum(counts)
 
@@ -475,7 +477,7 @@ class Heartbeats:
     def _find_reachable_peers(self, served: _ServedNode) -> PeerSet:
         layout = self._history.epoch.layout
         peers = PeerSet.from_indices([self._identity.index] if self._is_counted(served) else [])
-        for child in layout.get_child_nodes(served.node):
+        for child in layout.tree.get_child_nodes(served.node):
             if positions := self._select_positions(served, child):
                 peers |= Subset.from_subtree(layout, child).unpack_set(positions)
         return peers
@@ -484,7 +486,7 @@ class Heartbeats:
         """Return the positions of the reachable acceptors in the subtree of `child`."""
         layout, suspected = self._history.epoch.layout, self._detector.suspected
         owner = layout.ranked[child]
-        if self._is_lost(owner) and not layout.get_child_nodes(child):
+        if self._is_lost(owner) and not layout.tree.get_child_nodes(child):
             return NO_PEERS
         if reports := self._list_reports(served, child):
             # A child that does not reach the owner reports to a substitute.

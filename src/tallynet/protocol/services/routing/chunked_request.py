@@ -7,6 +7,7 @@ at the same time. See journal/decisions/label-delivery.md.
 from dataclasses import dataclass, field
 
 from tallynet.consensus.messages import Accept, Request
+from tallynet.protocol.placement.relay_tree import RelayTree
 from tallynet.protocol.records.cell_log import compute_entry_hash
 from tallynet.protocol.records.serialization import RemoteProtocolError
 
@@ -14,6 +15,19 @@ MAX_CHUNK_COUNT = 4_096
 # So many chunks are cheap to fetch twice, and so many more are worth waiting one hedge timeout for.
 CHEAP_CHUNK_COUNT = 4
 CHUNKS_PER_TIMEOUT = 8
+PACKET_CHUNK_BYTES = (
+    1_340  # with its message and record, it fits one TCP segment at an MTU of 1,500
+)
+# The transport measures no slow link on frames of one packet, so only short transfers use them.
+MAX_PACKET_TRANSFER_SECONDS = 1.0
+
+
+def select_chunk_bytes(request: Request, limit: int, tree: RelayTree) -> int:
+    """Each level delays a request by one chunk for each child, which dominates for a small one."""
+    byte_count = sum(map(len, request.entries)) if isinstance(request, Accept) else 0
+    is_short = byte_count * tree.seconds_per_byte <= MAX_PACKET_TRANSFER_SECONDS
+    is_cheap = byte_count <= (1 + CHEAP_CHUNK_COUNT) * limit
+    return min(limit, PACKET_CHUNK_BYTES) if is_short and is_cheap else limit
 
 
 def compute_chunk_wait(hedge_timeout_seconds: float, tail_count: int) -> float:
@@ -47,6 +61,12 @@ class ChunkedRequest:
     @property
     def is_complete(self) -> bool:
         return len(self.tail) == self.tail_count
+
+    def count_full_chunks(self, chunk_bytes: int) -> int:
+        """Return what `tail_count` would be, to within one, without chunks below `chunk_bytes`."""
+        if not (self.tail_count and isinstance(self.head, Accept)):
+            return 0
+        return self.tail_count * min(len(self.head.entries[0]), chunk_bytes) // chunk_bytes
 
     def add_chunk(self, index: int, data: bytes) -> bool:
         """Return whether it is the next chunk. Any other is dropped, and sent again later."""
