@@ -7,6 +7,8 @@ import signal
 import pytest
 
 from tallynet.cluster.launcher import start_cluster
+from tallynet.protocol.services.tallying.fold_driver import FoldDriver
+from tallynet.protocol.services.tallying.height_states import HeightStates
 from tests.browser import open_page
 from tests.cluster.support import HANG_TIMEOUT_SECONDS, create_test_cluster, reserve_ports
 from tests.runtime.support import PORT_RESERVATIONS
@@ -34,11 +36,21 @@ def page():
 
 
 @pytest.fixture
-def unrecorded_sums(monkeypatch):
-    """Simulated peers store no final tally, so the faults of a test hit rounds that have votes."""
-    monkeypatch.setattr(
-        "tallynet.protocol.chain.history.History.list_unstored_rounds", lambda _: []
-    )
+def unrecorded_sums():
+    """Simulated peers fold no final round, so the faults of a test hit rounds that have votes.
+
+    The value is a function that lets the folds begin.
+    """
+    demand_fold = HeightStates.demand_fold
+
+    def demand_open_fold(states, height, *arguments):
+        is_open = height >= states._history.epoch.round_height
+        return demand_fold(states, height, *arguments) if is_open else None
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(HeightStates, "demand_fold", demand_open_fold)
+        patch.setattr(FoldDriver, "has_work", False)
+        yield patch.undo
 
 
 @pytest.fixture

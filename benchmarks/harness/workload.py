@@ -100,7 +100,7 @@ class Workload:
     # The rounds that must count every undisturbed vote, and those of peers that restarted in time.
     inclusive_rounds: Sequence[int] = ()
     # The rounds that must be aborted, and must still count every vote that was acknowledged.
-    carrying_rounds: Sequence[int] = ()
+    recovering_rounds: Sequence[int] = ()
     # If set, its sessions replace the rounds, submit times and faults. It needs the emulator.
     fleet: Fleet | None = None
 

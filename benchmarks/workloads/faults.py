@@ -183,7 +183,7 @@ def build_join_in_round(peer_count: int, seed: int) -> Workload:
     )
 
 
-def build_carry_over_lost_cell(peer_count: int, seed: int) -> Workload:
+def build_recovery_of_lost_cell(peer_count: int, seed: int) -> Workload:
     """Half of the peers vote, a fifth of those stop, and two thirds of a cell miss the abort.
 
     Its votes can be rebuilt only once those return. It needs at least 40 peers.
@@ -199,7 +199,7 @@ def build_carry_over_lost_cell(peer_count: int, seed: int) -> Workload:
         generate_votes=sampled.build_sparse_votes(seed),
         generate_submit_times=lambda round_number: times * (round_number == 2),
         settings={"holders_per_cell": peer_count // 8},
-        carrying_rounds=[2],
+        recovering_rounds=[2],
     )
 
 
@@ -227,7 +227,7 @@ def build_cell_outage(peer_count: int, seed: int) -> Workload:
         generate_submit_times=lambda number: schedule.get(number, np.zeros(peer_count)),
         outbound_only=~np.isin(np.arange(peer_count), holders),
         settings={"straggler_timeout_seconds": 5},
-        carrying_rounds=[2, 4],
+        recovering_rounds=[2, 4],
     )
 
 

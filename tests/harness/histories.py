@@ -218,9 +218,9 @@ def build_key_history(*events: Exchange | Fault) -> History:
     return add_events(*statuses, refusal, *events, history=history)
 
 
-def build_carried_history(*faults: Fault) -> History:
+def build_recovered_history(*faults: Fault) -> History:
     """Round 1 counts the votes of its aborted attempt 1. Attempt 2 is open at time 13."""
-    history = edit_workload(build_history(), carrying_rounds=[1])
+    history = edit_workload(build_history(), recovering_rounds=[1])
     history.records[1].update(attempt=2, aborted_attempts=[{"attempt": 1, "reason": "a join"}])
     return add_events(build_status(1, 13, 0, attempt=2), *faults, history=history)
 

@@ -6,6 +6,7 @@ from msgspec.structs import fields, replace
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.authorization import RULES
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.genesis import Removal
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.frames import MESSAGE_TYPES
 from tallynet.protocol.messages.history import FreshnessRequest
@@ -53,7 +54,7 @@ TYPES_BY_ROLES = [
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"
-        " ConfirmationRequest ConfirmationReply ShareRequest ShareReply",
+        " ConfirmationRequest ConfirmationReply",
     ),
     (
         SERVERS,
@@ -64,9 +65,9 @@ TYPES_BY_ROLES = [
     (
         HOLDERS,
         "StoreFragments DispersalRequest UploadRequest Receipts Admission LateVoteNotice"
-        " CellRequest CellClosed CellReply CellLogRequest CellLogReply"
+        " CellRequest CellClosed CellReply"
         " LeaseRequest LeaseRenewal ReceiptRequest CellView SlotFree TaskRefusal CountIncrement"
-        " FragmentsRequest RestoreRequest TaskResult LogVersionRequest LogVersionReply",
+        " FragmentsRequest RestoreRequest TaskResult",
     ),
 ]
 EXPECTED_ROLES = {name: roles for roles, names in TYPES_BY_ROLES for name in names.split()}
@@ -245,11 +246,14 @@ def test_server_gets_no_count_of_a_cell_without_the_permission_once_the_tally_is
 def test_reader_of_a_tally_counts_no_vote_after_the_holders_are_replaced():
     members = [build_member(index, accepts_inbound=index < 3) for index in range(8)]
     simulation = start_network(members, FIXED_RATES)
-    run_round(simulation, range(8))
+    run_round(simulation, range(3, 8))
     join_peers(simulation, 3)
-    simulation.request_removal(simulation.nodes[8].process, range(3))
+    simulation.stop_peers(range(3))  # the voters keep the only copies
+    process = simulation.nodes[8].process
+    removals = [simulation.sign_change(Removal(peer, is_loss_confirmed=True)) for peer in range(3)]
+    process.call_peer(process.peer.requests.submit_removals, removals)
+    process.request_flush()
     simulation.wait_until(lambda: len(simulation.chain.epoch.registry.removed) == 3, 600, "removal")
-    simulation.stop_peers(range(3))
     simulation.wait_for_catch_up(range(3, 11), 90)
     received_types = set()
     simulation.hooks.on_receive.append(

@@ -244,26 +244,6 @@ def test_consuming_peers_are_the_first_executors_of_the_consumers(peer_count):
     assert edges == {(p, c) for p in layout.ranked for c in graph.list_consuming_peers(p, 2)}
 
 
-@pytest.mark.parametrize("peer_count", [2, 200])
-def test_repair_cells_equal_a_search_of_all_fragment_indices(peer_count):
-    registry, settings = build_registry(peer_count), Settings(holders_per_cell=8)
-    old, layout = (
-        build_layout(registry, (), (), settings),
-        build_layout(registry, [9], (), settings),
-    )
-    repairers = [
-        {
-            repairer
-            for fragment_index in range(len(cell.holders))
-            for repairer in islice(layout.iterate_repairers(5, cell.index, fragment_index), 3)
-        }
-        for cell in old.cells
-    ]
-    for peer in registry.members:
-        expected_cells = [index for index, peers in enumerate(repairers) if peer in peers]
-        assert layout.list_repair_cells(peer, 5, old.placement, 3) == expected_cells
-
-
 def test_delegates_are_fast_and_evenly_loaded():
     registry = build_registry(1_000)
     layout = build_layout(registry)

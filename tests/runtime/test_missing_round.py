@@ -66,12 +66,17 @@ def test_disks_that_are_replaced_after_null_lose_no_round(prepare_network):
 
 
 def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
-    """Round 16 is stored whole, so no later labels need those of round 15."""
+    """Round 16 is stored whole, so no later labels need those of round 15.
+
+    That round loses its votes too, since its labels would be elected again from their sum.
+    """
     _, peers = prepare_network(3)
     start_peers(peers)
     for round_number in range(1, 19):
         run_round(peers, round_number)
-    height = peers[0].get_resource("/v1/rounds/17").parse_json()["height"]
+    heights = tuple(
+        peers[0].get_resource(f"/v1/rounds/{n}").parse_json()["height"] for n in (15, 17)
+    )
     wait_for_shares(peers)
     for peer in peers:
         peer.process.terminate()
@@ -79,8 +84,8 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
         assert peer.wait_for_exit() == 0
         for condition in (
             f"kind = {Table.LABELS:d} AND number = 15",
-            f"kind IN ({Table.FRAGMENT:d}, {Table.CLOSED_SET:d}) AND number = {height}",
-            f"kind = {Table.VOTE:d} AND number = 17",
+            f"kind IN ({Table.FRAGMENT:d}, {Table.CLOSED_SET:d}) AND number IN {heights}",
+            f"kind = {Table.VOTE:d} AND number IN (15, 17)",
         ):
             execute_statement(peer.path / "state", f"UPDATE entries SET {DAMAGE} WHERE {condition}")
         peer.start(SHORT_FETCH_CODE)
@@ -89,7 +94,7 @@ def test_lost_rounds_are_reported_and_are_not_missing(prepare_network):
 
     wait_for_shares(peers)
     status = peers[0].get_status()
-    assert (status["lost_label_rounds"], status["lost_tally_rounds"]) == ([15], [16, 17])
+    assert (status["lost_label_rounds"], status["lost_tally_rounds"]) == ([15], [15, 16, 17])
     for resource_path in ("15/labels", "16/tally", "17/tally"):
         assert peers[0].get_resource(f"/v1/rounds/{resource_path}").get_error() == (410, "lost")
     assert peers[0].get_resource(f"/v1/rounds/18/tally{WAIT}").status == 200

@@ -33,7 +33,7 @@ from tests.simulation.support import (
 )
 
 
-def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
+def test_vote_of_a_sleeping_voter_is_recovered_after_an_abort():
     simulation = start_network(10, holders_per_cell=5)
     offline_voter_cell, blocked_cell = simulation.chain.epoch.layout.cells
     offline_voter = offline_voter_cell.holders[0]
@@ -46,7 +46,7 @@ def test_vote_of_a_sleeping_voter_is_carried_over_an_abort():
     assert offline_voter in final_round.counted
 
 
-def test_vote_is_carried_if_its_voter_loses_its_disk_while_it_submits_again():
+def test_vote_is_recovered_if_its_voter_loses_its_disk_while_it_submits_again():
     simulation = start_network(8)
     voter = simulation.chain.epoch.layout.cells[0].holders[-1]
     backup = simulation.nodes[voter].storage.copy_contents()
@@ -136,7 +136,7 @@ def test_reports_of_a_lost_vote_leave_no_gap_in_which_the_abort_would_lapse():
     )
 
 
-def test_vote_is_carried_over_if_its_holders_return_before_the_close():
+def test_vote_is_recovered_if_its_holders_return_before_the_close():
     members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
     cell = simulation.chain.epoch.layout.cells[0]
@@ -198,7 +198,7 @@ def test_new_cell_leader_causes_no_second_recovery():
     assert (simulation.chain.epoch.attempt, len(set(recovered))) == (2, len(recovered))
 
 
-def test_votes_are_carried_over_although_all_of_their_voters_are_offline():
+def test_votes_are_recovered_although_all_of_their_voters_are_offline():
     simulation = start_network(10, Timing(membership_delay_seconds=1), holders_per_cell=5)
     voter = simulation.chain.epoch.layout.cells[0].holders[-1]
     admit_votes(simulation, [voter])
@@ -211,7 +211,7 @@ def test_votes_are_carried_over_although_all_of_their_voters_are_offline():
     assert get_status(simulation, get_status(simulation, 10).cell_leader).progress.vote_count == 1
 
 
-def test_vote_that_the_quorum_needs_is_carried_over_once_its_holders_return():
+def test_vote_that_the_quorum_needs_is_recovered_once_its_holders_return():
     members = [build_member(index, 2_000 if index < 16 else 256) for index in range(20)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=8)
     cell = simulation.chain.epoch.layout.cells[0]

@@ -7,6 +7,7 @@ from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.history import Decided, HistoryPage
 from tallynet.protocol.messages.links import Pong
 from tallynet.protocol.records.decision import AbortCause
+from tallynet.simulation.margins import wait_for_shares
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
@@ -67,7 +68,7 @@ def list_lost_rounds(simulation, peer):
 
 
 @pytest.mark.parametrize("lost_round", [1, 3])
-def test_rounds_after_a_reset_are_exact_and_readable_after_a_restart(lost_round):
+def test_rounds_after_a_reset_are_exact_and_readable_after_a_restart(lost_round, unrecorded_sums):
     simulation = start_with_rounds(3)
     lose_labels(simulation, PEERS, lost_round)
     start_peers(simulation, PEERS)
@@ -86,7 +87,8 @@ def test_rounds_after_a_reset_are_exact_and_readable_after_a_restart(lost_round)
     lost_labels, lost_tallies = list_lost_rounds(simulation, 0)
     assert lost_labels == list(range(lost_round, 4))
     assert not {4, 5} & set(lost_tallies)
-    assert get_status(simulation, 0).first_missing_round is None
+    unrecorded_sums()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("has_new_vectors", [False, True])

@@ -73,7 +73,7 @@ def test_round_outlasts_its_straggler_timeout(server_count, server, uptime_secon
         pytest.param(3, 2, 15, marks=SLOW_CATCH_UP),
     ],
 )
-def test_round_outlasts_a_long_carry_over(server_count, server, uptime_seconds):
+def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):
     peer_count, phones = (22, range(7, 21)) if server_count == 7 else (20, range(5, 17))
     members = [build_member(i, 64, is_intermittent=i >= server_count) for i in range(peer_count)]
     simulation = start_slow_network(members, uplink_kbps=64)

@@ -137,6 +137,7 @@ def test_final_tally_is_read_from_its_sum(batch_count, minimum_label_votes, hold
         simulation.chain.get_epoch(height).graph,
     )
     wait_for_sum(simulation, 1, batch_count)
+    assert len(list_checkpoints(simulation)) == batch_count
     tasks = [result.edge.task for result in results if result.subject_height == height]
     assert not any(graph.get_kind(task) in CELL_KINDS for task in tasks)  # nothing is merged again
     delete_votes(simulation)
@@ -148,7 +149,7 @@ def test_final_tally_is_read_from_its_sum(batch_count, minimum_label_votes, hold
     simulation.wait_for_answers(0)
 
     assert not counts[TaskRequest] and not counts[StoreBlob]
-    assert len(list_checkpoints(simulation)) == batch_count
+    assert len(list_checkpoints(simulation)) == batch_count + 1  # for the restarted holders
 
 
 def test_next_round_records_the_sum_without_a_checkpoint():

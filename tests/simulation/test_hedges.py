@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
 from tallynet.protocol.messages.history import Decided
@@ -260,6 +261,7 @@ def test_outbound_only_peer_calls_each_relay_candidate_that_returns():
 
     simulation.hooks.on_send.append(record_server)
     for candidate in reversed(candidates):
+        simulation.nodes[candidate].storage.origin = DiskOrigin.CURRENT  # so no checkpoint follows
         simulation.start_peers([candidate])
         simulation.scheduler.advance_time(1.5 * interval)
         assert servers[-1] == candidate

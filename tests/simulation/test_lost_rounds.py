@@ -34,6 +34,13 @@ def destroy_first_labels(simulation, peers):
         simulation.nodes[peer].storage.destroy_rows([Key(Table.LABELS, 1)])
 
 
+def wait_for_lost_labels(simulation):
+    """Without a sum, from which they would be elected again."""
+    simulation.wait_until(
+        lambda: 15 in list_lost_rounds(simulation)[0], TIMEOUT_SECONDS, "the proof of the loss"
+    )
+
+
 def start_with_rounds(simulation):
     for _ in range(ROUND_COUNT):
         run_round(simulation, list_running_peers(simulation))
@@ -76,12 +83,13 @@ def test_labels_are_not_lost_while_a_server_is_silent():
     assert list_lost_rounds(simulation)[0] == []
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_lost_labels_return_with_a_phone():
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     simulation.stop_peers([4])
     destroy_first_labels(simulation, range(4))
     start_peers(simulation, range(4))
-    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    wait_for_lost_labels(simulation)
     assert list_lost_rounds(simulation) == (list(range(1, 16)), list(range(2, 17)))
 
     start_peers(simulation, [4])
@@ -117,11 +125,12 @@ def test_lost_tally_is_repaired_once_a_backup_brings_it_back():
     assert list_lost_rounds(simulation) == ([], [])
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_phone_learns_that_labels_are_lost():
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     destroy_first_labels(simulation, range(5))
     start_peers(simulation, range(5))
-    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    wait_for_lost_labels(simulation)
     requests = simulation.nodes[1].process.peer.requests
     for _ in range(40):
         requests.read_labels(1, requests._clock.now)
@@ -162,11 +171,12 @@ def test_phone_reports_no_loss_of_labels_while_a_server_is_silent():
     assert simulation.nodes[5].storage.read_row(Key(Table.LABELS, 1)) is not None
 
 
+@pytest.mark.usefixtures("unrecorded_sums")
 def test_phone_learns_that_labels_are_lost_with_their_base():
     simulation = start_with_rounds(start_servers_and_phones(1, 4))
     destroy_first_labels(simulation, range(5))
     start_peers(simulation, range(5))
-    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    wait_for_lost_labels(simulation)
     assert 7 in poll_labels(simulation, 1, 7, 10)
 
 

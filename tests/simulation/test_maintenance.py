@@ -3,13 +3,13 @@
 import pytest
 
 from tallynet.consensus.messages import Ballot, Log, Prepare
-from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.interface import Key, Table
-from tallynet.protocol.messages.cell_log import CellLogReply, CellRequest
+from tallynet.protocol.messages.cell_log import CellRequest
 from tallynet.protocol.messages.history import LabelsReply
 from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.budgets import count_interruptions
+from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tallynet.simulation.transport import LIMITS
 from tests.simulation.support import (
@@ -79,7 +79,7 @@ def test_acknowledged_vote_is_counted_after_every_disk_is_replaced_in_turn(is_re
         replace_disk(simulation, server, backups[server] if is_restore else None)
 
     assert 5 in run_round(simulation, range(5)).counted
-    assert not (is_restore and count_interruptions(simulation))
+    assert not (is_restore and list_abort_reasons(simulation))
 
 
 @pytest.mark.parametrize("is_second_wiped", [False, True])
@@ -124,7 +124,7 @@ def test_restored_holder_that_has_promised_a_later_ballot_gets_the_log_from_an_i
     simulation.nodes[holder].replace_storage(backup)
     simulation.start_peers([holder])
     process = simulation.nodes[holder].process
-    simulation.network.lost_types = {CellLogReply, CellRequest}
+    simulation.network.lost_types = {CellRequest}
     simulation.wait_until(lambda: process.peer.is_ready, TIMEOUT_SECONDS, "the start")
     # The standby has led for a moment, and only this holder has its Prepare.
     prepare = Prepare(Ballot(9, standby, 0), Log().log_id)
@@ -144,21 +144,20 @@ def test_tallies_stay_readable_after_every_disk_is_replaced_in_turn():
     read_all_tallies(simulation)
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_status_names_a_round_until_its_fragments_are_on_the_disk():
+def test_status_names_a_round_of_a_new_disk_until_a_sum_replaces_its_votes(unrecorded_sums):
     simulation = start_network(10, FIXED_RATES)
-    height = run_round(simulation, range(10)).decision.height
+    run_round(simulation, range(10))
     assert get_status(simulation, 0).first_missing_round is None
-    simulation.network.lost_types.add(FragmentsReply)
     simulation.wipe_peer(0)
     simulation.start_peers([0])
     assert get_status(simulation, 0).first_missing_round == 1  # it is not ready
     simulation.scheduler.advance_time(60)
     assert get_status(simulation, 0).first_missing_round == 1
 
-    simulation.network.lost_types.clear()
+    unrecorded_sums()
     wait_for_repair(simulation, 0)
-    assert simulation.nodes[0].storage.read_rows(Table.FRAGMENT, height)
+    assert not simulation.chain.get_ledger(1).batches
+    check_margins(simulation)
 
 
 def wipe_without_repair(simulation, peers):
@@ -184,7 +183,7 @@ def test_lost_tally_does_not_keep_the_status_set(wiped_count):
 
     for peer in range(5):
         wait_for_repair(simulation, peer)
-    assert bool(simulation.count_marks()[Mark.REPAIR_ABANDONED]) is (wiped_count == 4)
+    assert simulation.nodes[0].process.peer.requests.list_lost_rounds() == ([], [1])
     read_tally(simulation, 6, simulation.last_final_round)
 
 
@@ -198,7 +197,7 @@ def test_tally_is_not_given_up_while_a_holder_that_can_restore_it_is_offline():
 
     start_peers(simulation, [8, 9])
     wait_for_repair(simulation, 0)
-    assert not simulation.count_marks()[Mark.REPAIR_ABANDONED]
+    assert not any(decision.lost_rounds for decision in simulation.chain.decisions)
     read_tally(simulation, 0, 1)
 
 
@@ -231,16 +230,14 @@ def test_removal_of_most_holders_takes_effect_while_rounds_continue():
     assert count_interruptions(simulation) == 0
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_removal_waits_for_the_handover_without_a_timeout():
+def test_removal_waits_for_the_handover_without_a_timeout(unrecorded_sums):
     simulation = start_network(4, FIXED_RATES)
     run_round(simulation, range(4))
-    simulation.network.lost_types.add(FragmentsReply)
     simulation.request_removal(simulation.nodes[3].process, [0])
     simulation.scheduler.advance_time(FIXED_RATES.repair_delay_seconds + TIMEOUT_SECONDS)
     assert list(simulation.chain.epoch.layout.leaving) == [0]
 
-    simulation.network.lost_types.clear()
+    unrecorded_sums()
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 
@@ -282,14 +279,16 @@ def start_handover(lost_type, **settings):
 
 
 @pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost_type):
+def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(
+    lost_type, unrecorded_sums
+):
     simulation, lose_messages = start_handover(lost_type, retained_round_count=2)
     simulation.stop_peers([0])
     simulation.scheduler.advance_time(60)
     assert 0 in simulation.registered
 
     simulation.hooks.on_send.remove(lose_messages)
+    unrecorded_sums()
     simulation.start_peers([0])
     simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
     simulation.stop_peers([0])
@@ -297,10 +296,12 @@ def test_server_that_restarts_while_it_is_leaving_still_hands_its_data_over(lost
     read_tally(simulation, 5, 4)
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_it_has():
+def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_it_has(
+    unrecorded_sums,
+):
     simulation, _ = start_handover(FragmentsReply)
     simulation.stop_peers([0])
+    unrecorded_sums()
 
     repair = simulation.nodes[5].process.peer._repair
     simulation.wait_until(lambda: repair.blocked_rounds == ([], [1, 2, 3, 4]), 30, "the searches")
@@ -308,8 +309,8 @@ def test_server_that_fails_for_good_while_it_is_leaving_blocks_the_rounds_that_i
     assert 0 in simulation.registered
 
 
-@pytest.mark.parametrize(("removed_count", "is_delayed"), [(2, False), (3, True)])
-def test_removal_waits_for_a_wiped_peer_only_if_the_cell_needs_it(removed_count, is_delayed):
+@pytest.mark.parametrize("removed_count", [2, 3])
+def test_removal_waits_for_the_fold_that_a_wiped_peer_delays(removed_count):
     simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments
     for _ in range(3):
         run_round(simulation, range(24))
@@ -318,11 +319,13 @@ def test_removal_waits_for_a_wiped_peer_only_if_the_cell_needs_it(removed_count,
     start_peers(simulation, [10])
     simulation.request_removal(simulation.nodes[23].process, range(removed_count))
     simulation.scheduler.advance_time(60)
-    assert (0 in simulation.registered) is is_delayed
-    assert get_status(simulation, 10).first_missing_round == 1
+    assert 0 in simulation.registered
+    assert get_status(simulation, 10).first_missing_round is not None
 
     simulation.network.lost_types.clear()
     wait_for_repair(simulation, 10)
+    simulation.wait_until(lambda: 0 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
+    simulation.stop_peers(range(removed_count))
     read_all_tallies(simulation)
 
 
@@ -375,7 +378,7 @@ def test_repair_reaches_old_rounds_while_rounds_are_fast():
     for _ in range(12):
         run_round(simulation, range(3, 10))
         simulation.scheduler.advance_time(5)
-    assert simulation.count_marks()[Mark.FRAGMENT_REPAIRED]
+    assert not simulation.chain.get_ledger(1).batches
     simulation.stop_peers(range(3, 6))  # 4 of the 10 holders remain; a vote needs 5 fragments
 
     read_tally(simulation, 9, 1)
@@ -394,14 +397,21 @@ def test_disks_can_be_replaced_in_turn_while_other_peers_are_offline(peer_count,
     read_all_tallies(simulation)
 
 
-@pytest.mark.parametrize(("absent_count", "is_repaired"), [(2, False), (3, True)])
-def test_missed_fragments_are_repaired_only_if_many_holders_were_away(absent_count, is_repaired):
+@pytest.mark.parametrize(("absent_count", "is_missing"), [(2, False), (3, False), (8, True)])
+def test_round_awaits_its_fold_only_if_many_holders_were_away(
+    absent_count, is_missing, unrecorded_sums
+):
     simulation = start_network(24, FIXED_RATES)  # a vote is admitted with 22 fragments
     cut = simulation.cut_off_peers(range(absent_count))
-    height = run_round(simulation, range(absent_count, 24)).decision.height
+    run_round(simulation, range(absent_count, 24))
     simulation.scheduler.advance_time(LIMITS.unacknowledged_timeout_seconds)  # TCP gives up
     simulation.network.remove_cut(cut)
-    simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
-    wait_for_repair(simulation, 0)
+    simulation.wait_for_catch_up(range(24), TIMEOUT_SECONDS)
+    simulation.scheduler.advance_time(30)
+    rounds = {get_status(simulation, peer).first_missing_round for peer in range(24)}
+    assert (1 in rounds) is is_missing
 
-    assert bool(simulation.nodes[0].storage.read_rows(Table.FRAGMENT, height)) is is_repaired
+    if is_missing:
+        unrecorded_sums()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    check_margins(simulation)

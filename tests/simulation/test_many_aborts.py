@@ -1,4 +1,4 @@
-"""The work of a carry-over in a round with many aborted attempts, in counted operations."""
+"""The work of a recovery in a round with many aborted attempts, in counted operations."""
 
 from collections import Counter
 
@@ -36,7 +36,7 @@ def record_calls(monkeypatch, owner, method_name):
     return calls
 
 
-def test_carry_over_rebuilds_no_layout_of_an_earlier_abort(monkeypatch):
+def test_recovery_rebuilds_no_layout_of_an_earlier_abort(monkeypatch):
     """hang-200"""
     simulation, servers, phones = start_aborted_round()
     earlier_heights = simulation.chain.epoch.aborted_heights
@@ -49,7 +49,7 @@ def test_carry_over_rebuilds_no_layout_of_an_earlier_abort(monkeypatch):
     assert set(phones) <= run_round(simulation, servers).counted.keys()
 
 
-def test_carry_over_rereads_no_fragments_of_an_earlier_abort(monkeypatch):
+def test_recovery_rereads_no_fragments_of_an_earlier_abort(monkeypatch):
     """hang-201"""
     simulation, servers, phones = start_aborted_round()
     earlier_heights = simulation.chain.epoch.aborted_heights

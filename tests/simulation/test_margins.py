@@ -111,16 +111,14 @@ def test_wiped_repairer_restores_the_fragments_of_holders_that_are_long_absent(m
 
 
 @pytest.mark.usefixtures("unrecorded_sums")
-def test_brief_absence_moves_no_fragment_of_an_earlier_round(monkeypatch):
+def test_absence_moves_no_fragment_and_leaves_an_earlier_round_missing(monkeypatch):
     synchronize_unix_clocks(simulation := start_network(10, FIXED_RATES), monkeypatch)
     run_rounds(simulation, 1)
     height = run_round(simulation, range(10)).decision.height
     simulation.stop_peers(range(3))
     run_rounds(simulation, 2)
+    simulation.scheduler.advance_time(TIMEOUT_SECONDS)
     peers = [process.peer.requests for process in simulation.list_processes()]
-    simulation.wait_until(
-        lambda: not any(peer.find_unrepaired_round() for peer in peers), TIMEOUT_SECONDS, "repair"
-    )
 
     assert 1 in {peer.get_status().first_missing_round for peer in peers}
     stores = [p.peer._height_states.get_store(height) for p in simulation.list_processes()]

@@ -152,8 +152,7 @@ def test_new_contact_does_not_restart_the_delay_of_a_join(monkeypatch):
     assert len(simulation.registered) == 15
 
 
-@pytest.mark.usefixtures("unrecorded_sums")  # the checkpoint for a sum would apply the removal
-def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quorum():
+def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quorum(unrecorded_sums):
     simulation = start_network(8, FIXED_RATES)
     run_round(simulation, range(8))
     admit_votes(simulation, [0])
@@ -161,14 +160,14 @@ def test_both_decisions_of_a_removal_share_one_delay_for_a_round_below_its_quoru
     simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds)
     assert count_interruptions(simulation) == 0
 
+    unrecorded_sums()  # earlier, the checkpoint for a sum would have begun the removal
     simulation.wait_until(
         lambda: 7 not in simulation.registered, FIXED_RATES.membership_delay_seconds, "the removal"
     )
     assert 0 in run_round(simulation, range(1, 7)).counted
 
 
-@pytest.mark.usefixtures("unrecorded_sums")  # the checkpoint for a sum would apply the removal
-def test_each_round_gets_the_whole_delay_before_an_old_removal_interrupts_it():
+def test_each_round_gets_the_whole_delay_before_an_old_removal_interrupts_it(unrecorded_sums):
     simulation = start_network(5, FIXED_RATES)
     simulation.network.lost_types = {ChangeRequest}
     admit_votes(simulation, [0])
@@ -181,6 +180,7 @@ def test_each_round_gets_the_whole_delay_before_an_old_removal_interrupts_it():
     simulation.scheduler.advance_time(FIXED_RATES.membership_delay_seconds - 10)
 
     assert count_interruptions(simulation) == interruption_count
+    unrecorded_sums()  # earlier, the checkpoint for a sum would have begun the removal
     simulation.wait_until(lambda: 2 not in simulation.registered, TIMEOUT_SECONDS, "the removal")
 
 

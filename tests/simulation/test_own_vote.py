@@ -37,7 +37,7 @@ def test_restarted_voter_repeats_its_acknowledgement_without_its_leader():
     assert poll_vote(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
 
 
-def test_voter_supplies_its_vote_that_holders_have_carried_over():
+def test_voter_supplies_its_vote_that_a_checkpoint_has_recovered():
     simulation, servers, _ = start_fleet(5, 0)
     status = get_status(simulation, 0)
     voter = max(set(servers) - {status.proposer, status.cell_leader})

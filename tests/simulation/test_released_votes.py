@@ -46,10 +46,10 @@ def test_holder_with_partial_links_drops_no_vote(is_healed):
     simulation.stop_peers(phones)
     status, cell = get_status(simulation, 0), simulation.chain.epoch.layout.cells[0]
     roles = {status.cell_leader, status.proposer}
-    carrier = next(h for h in (next(cell.iterate_holders(p)) for p in phones) if h not in roles)
-    cut = cut_links(simulation, [carrier], set(servers) - roles)
+    holder = next(h for h in (next(cell.iterate_holders(p)) for p in phones) if h not in roles)
+    cut = cut_links(simulation, [holder], set(servers) - roles)
     abort_attempt(simulation, status.cell_leader)
-    voters = [peer for peer in servers if peer != carrier]
+    voters = [peer for peer in servers if peer != holder]
     if is_healed:
         simulation.scheduler.advance_time(20)
         simulation.network.remove_cut(cut)
@@ -58,7 +58,7 @@ def test_holder_with_partial_links_drops_no_vote(is_healed):
     assert set(phones) <= run_round(simulation, voters).counted.keys()
 
 
-def test_vote_is_carried_over_when_one_holder_returns_long_after_the_abort():
+def test_vote_is_recovered_when_one_holder_returns_long_after_the_abort():
     simulation, servers, phones = start_fleet(12, 12, holders_per_cell=3)
     cell = simulation.chain.epoch.layout.get_cell(phones[0])
     voters = [phone for phone in phones if phone in cell.voters]
@@ -90,13 +90,13 @@ def leave_unadmitted_vector(simulation, voter, holders):
     return cut
 
 
-def test_refused_vector_is_not_carried_over_by_its_only_holder():
+def test_refused_vector_is_not_recovered_by_its_only_holder():
     simulation, servers, phones = start_fleet(6, 11, straggler_timeout_seconds=2.0)
     cell, status = simulation.chain.epoch.layout.cells[0], get_status(simulation, 0)
     roles = {status.cell_leader, status.proposer}
     voter = next(phone for phone in phones if next(cell.iterate_holders(phone)) not in roles)
-    carrier = next(cell.iterate_holders(voter))
-    cut = leave_unadmitted_vector(simulation, voter, [carrier])
+    holder = next(cell.iterate_holders(voter))
+    cut = leave_unadmitted_vector(simulation, voter, [holder])
     assert wait_for_answer(simulation, voter, SECOND) is VoteState.ALREADY_VOTED
     simulation.stop_peers([voter])
     simulation.scheduler.advance_time(20)  # the queued fragments of `FIRST` are dropped
@@ -104,7 +104,7 @@ def test_refused_vector_is_not_carried_over_by_its_only_holder():
     def hide_log(_process, destination, frame):
         for index, message in enumerate(frame):
             if (destination, message.height, type(message)) == (
-                carrier,
+                holder,
                 status.height,
                 CellRequest,
             ):
@@ -159,7 +159,7 @@ def test_voter_that_lost_its_disk_cannot_replace_its_vector_after_an_abort():
     simulation, servers, (voter,) = start_fleet(5, 1)
     assert wait_for_answer(simulation, voter, FIRST) is VoteState.ACKNOWLEDGED
     simulation.wipe_peer(voter)
-    simulation.network.lost_types = {StoreFragments}  # the carry-over is late
+    simulation.network.lost_types = {StoreFragments}  # the recovery is late
     abort_attempt(simulation, 0)
     start_peers(simulation, [voter])
     poll_vote(simulation, voter, SECOND)

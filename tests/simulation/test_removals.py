@@ -97,11 +97,11 @@ def test_leaving_server_that_is_paused_during_rounds_keeps_its_labels():
 
 
 @pytest.mark.parametrize("lost_type", [FragmentsReply, LabelsReply])
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_server_that_is_down_at_the_first_decision_still_hands_over(lost_type):
+def test_server_that_is_down_at_the_first_decision_still_hands_over(lost_type, unrecorded_sums):
     simulation = grow_single_server(lost_type)
     submit_removals(simulation, 1, [OLD_SERVER])
     simulation.stop_peers([OLD_SERVER])
+    unrecorded_sums()
     simulation.scheduler.advance_time(60)
 
     finish_handover(simulation)
@@ -167,10 +167,12 @@ def test_accepted_removal_needs_neither_its_submitter_nor_its_key(fault):
         (LabelsReply, "the labels of rounds 1 to 5"),
     ],
 )
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost_type, loss):
+def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(
+    lost_type, loss, unrecorded_sums
+):
     simulation = grow_single_server(lost_type)
     simulation.stop_peers([OLD_SERVER])
+    unrecorded_sums()
     simulation.network.lost_types = set()
     submit_removals(simulation, 1, [OLD_SERVER])
     simulation.scheduler.advance_time(3 * FIXED_RATES.repair_delay_seconds)
@@ -186,12 +188,12 @@ def test_dead_server_with_the_only_copy_is_removed_only_with_a_confirmation(lost
     wait_for_removal(simulation, [OLD_SERVER])
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_confirmation_does_not_spare_a_running_server_its_handover():
+def test_confirmation_does_not_spare_a_running_server_its_handover(unrecorded_sums):
     simulation = grow_single_server(FragmentsReply)
     submit_removals(simulation, 1, [OLD_SERVER], is_loss_confirmed=True)
     simulation.scheduler.advance_time(60)
 
+    unrecorded_sums()
     finish_handover(simulation)
 
 
@@ -252,7 +254,7 @@ def test_acknowledged_vote_of_a_sleeping_phone_survives_the_replacement_of_its_h
     simulation = start_network(members, FIXED_RATES)
     admit_votes(simulation, [1])
     simulation.stop_peers(range(1, 5))
-    simulation.network.lost_types = {FragmentsReply, StoreFragments}  # nothing is carried over
+    simulation.network.lost_types = {FragmentsReply, StoreFragments}  # nothing is recovered
     join_peers(simulation, 1)
     submit_removals(simulation, 5, [OLD_SERVER])
     simulation.scheduler.advance_time(200)

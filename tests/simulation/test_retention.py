@@ -10,6 +10,7 @@ from tallynet.protocol.interface import Table, VoteState
 from tallynet.protocol.messages.history import LabelsRequest
 from tallynet.protocol.roles.voter.voter import Vote
 from tallynet.protocol.services.tallying.height_states import MAX_FINISHED_HEIGHT_COUNT
+from tallynet.simulation.margins import check_margins
 from tallynet.simulation.reference import hash_integers
 from tallynet.simulation.scenario import build_member
 from tallynet.tally.vector import parse_vector
@@ -99,9 +100,13 @@ def test_status_names_the_first_round_whose_labels_are_missing():
     for _ in range(12):
         run_round(simulation, range(5))
     simulation.wipe_peer(0)
-    start_peers(simulation, [0])
+    simulation.start_peers([0])
+    simulation.wait_until(
+        lambda: get_status(simulation, 0).last_final_round == 12, TIMEOUT_SECONDS, "the decisions"
+    )
     assert 1 <= get_status(simulation, 0).first_missing_round < 12
 
+    simulation.wait_for_catch_up([0], TIMEOUT_SECONDS)
     simulation.scheduler.advance_time(20)
     assert get_status(simulation, 0).first_missing_round is None
 
@@ -151,19 +156,18 @@ def test_counted_vote_is_acknowledged_again_after_the_retention():
     assert result.state is VoteState.ACKNOWLEDGED
 
 
-@pytest.mark.usefixtures("unrecorded_sums")
-def test_holder_fetches_the_fragments_that_it_missed_within_minutes():
+def test_round_that_holders_have_missed_has_its_margin_within_minutes(unrecorded_sums):
     simulation = start_network(20, FIXED_RATES)
     for _ in range(5):
         run_round(simulation, range(20))
     simulation.stop_peers(range(6))
-    height = run_round(simulation, range(6, 20)).decision.height
+    run_round(simulation, range(6, 20))
     start_peers(simulation, range(6))
+    unrecorded_sums()
     simulation.scheduler.advance_time(150)
 
-    assert all(
-        simulation.nodes[peer].storage.read_rows(Table.FRAGMENT, height) for peer in range(6)
-    )
+    assert all(simulation.nodes[peer].storage.read_rows(Table.BLOB, 6) for peer in range(6))
+    check_margins(simulation)
 
 
 def test_reading_many_tallies_keeps_few_in_memory():

@@ -33,7 +33,7 @@ DETECTION_SECONDS = 60  # a new heartbeat root, and its timeout
     [(2, 96, 1), (3, 96, 2), (5, 96, 4), (16, 3, 1)],
 )
 def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
-    server_count, holders_per_cell, permitted_count, is_reversed
+    server_count, holders_per_cell, permitted_count, is_reversed, unrecorded_sums
 ):
     members = [build_member(i, accepts_inbound=i < server_count) for i in range(PEER_COUNT)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)
@@ -53,6 +53,7 @@ def test_disks_of_stopped_servers_are_replaced_while_the_status_permits(
     assert is_round_missing(simulation, list_running_peers(simulation))
 
     start_peers(simulation, holders[:-1])
+    unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     read_tally(simulation, 0, 1)
 
@@ -110,7 +111,7 @@ def wipe_until_round_is_missing(simulation):
 @pytest.mark.parametrize("remedy", ["start", "removal", "round"])
 @pytest.mark.parametrize(("server_count", "phone_count"), [(10, 0), (13, 0), (10, 6)])
 def test_round_is_missing_until_the_running_servers_have_the_margin(
-    server_count, phone_count, remedy, monkeypatch
+    server_count, phone_count, remedy, monkeypatch, unrecorded_sums
 ):
     simulation = start_servers_and_phones(server_count, phone_count)
     synchronize_unix_clocks(simulation, monkeypatch)
@@ -121,6 +122,7 @@ def test_round_is_missing_until_the_running_servers_have_the_margin(
     running = list_running_peers(simulation)
     assert is_round_missing(simulation, running)
 
+    unrecorded_sums()
     if remedy == "start":
         start_peers(simulation, wiped)
     elif remedy == "removal":

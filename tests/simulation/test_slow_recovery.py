@@ -1,4 +1,4 @@
-"""A carry-over that is slow, or that one holder cannot finish, drops no vote."""
+"""A recovery that is slow, or that one holder cannot finish, drops no vote."""
 
 import pytest
 
@@ -28,7 +28,7 @@ VOTE_BYTES = 94_000
 
 
 @pytest.mark.parametrize("are_voters_offline", [True, False])
-def test_round_waits_for_a_carry_over_that_takes_minutes(are_voters_offline):
+def test_round_waits_for_a_recovery_that_takes_minutes(are_voters_offline):
     members = [build_member(i, UPLINK_KBPS, is_intermittent=i >= 5) for i in range(45)]
     genesis = build_genesis(
         Settings(probe_count=50_000, class_count=32_000, straggler_timeout_seconds=1.0), members
@@ -78,7 +78,7 @@ def test_another_holder_carries_the_vote_of_one_that_loses_its_large_messages():
     assert set(phones) <= run_round(simulation, set(servers) - {carrier}).counted.keys()
 
 
-def test_vote_is_carried_over_for_a_running_voter_whose_uploads_are_lost():
+def test_vote_is_recovered_for_a_running_voter_whose_uploads_are_lost():
     simulation, servers, (voter,) = start_fleet(12, 1, straggler_timeout_seconds=1.0)
     admit_votes(simulation, [voter])
 
@@ -94,8 +94,8 @@ def test_vote_is_carried_over_for_a_running_voter_whose_uploads_are_lost():
 
 
 @pytest.mark.parametrize("change", ["join", "removal"])
-def test_repeated_membership_changes_do_not_restart_a_carry_over(change):
-    """hang-130: the carry-over of a quorum takes longer than the delay of a change."""
+def test_repeated_membership_changes_do_not_restart_a_recovery(change):
+    """hang-130: the recovery of a quorum takes longer than the delay of a change."""
     members = [build_member(i, 64, is_intermittent=i >= 3) for i in range(23)]
     genesis = build_genesis(Settings(probe_count=10_000, class_count=32_000), members)
     links = (LinkClass(1, 64, 20_000, 10),)

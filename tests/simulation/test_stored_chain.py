@@ -78,10 +78,10 @@ def test_vote_ids_of_a_removed_peer_end_with_the_retention():
         assert voters == [{0, 1, 2, 3}] * 5
 
 
-def test_wiped_peer_copies_its_fragments_while_it_waits_for_the_next_attempt():
-    simulation = start_with_rounds(2, 1)
+def test_wiped_peer_copies_its_labels_while_it_waits_for_the_next_height():
+    simulation = start_with_rounds(2, 3)
     simulation.wipe_peer(0)
     simulation.start_peers([0])
     simulation.scheduler.advance_time(4)
     assert get_status(simulation, 0).state == "catching_up"
-    assert simulation.nodes[0].storage.read_rows(Table.FRAGMENT, 2)
+    assert simulation.nodes[0].storage.read_rows(Table.LABELS, 1)

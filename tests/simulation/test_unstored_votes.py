@@ -21,7 +21,7 @@ from tests.simulation.test_outages import ABSENT_SERVERS, PHONES, SERVERS, VOTER
 from tests.simulation.test_removals import submit_removals, wait_for_removal
 
 
-def start_carry_over(seed=0):
+def start_fold(seed=0):
     """Return a network that has just ended the height in which server 0 alone has a vote."""
     simulation = start_servers_and_phones(len(SERVERS), len(PHONES), seed)
     simulation.stop_peers(ABSENT_SERVERS)
@@ -52,8 +52,8 @@ def check_round_stays_missing(simulation, peers, seconds, summed_voter=None):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_only_holder_stops_during_the_carry_over(seed):
-    simulation = start_carry_over(seed)
+def test_only_holder_stops_during_the_fold(seed):
+    simulation = start_fold(seed)
     simulation.stop_peers([0])
     check_round_stays_missing(simulation, ABSENT_SERVERS, 120)
     start_peers(simulation, [0])
@@ -64,8 +64,8 @@ def test_only_holder_stops_during_the_carry_over(seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_only_holder_is_cut_off_during_the_carry_over(seed):
-    simulation = start_carry_over(seed)
+def test_only_holder_is_cut_off_during_the_fold(seed):
+    simulation = start_fold(seed)
     cut = simulation.cut_off_peers([0])
     check_round_stays_missing(simulation, ABSENT_SERVERS, 60)
     simulation.network.remove_cut(cut)
@@ -77,7 +77,7 @@ def test_only_holder_is_cut_off_during_the_carry_over(seed):
 
 @pytest.mark.parametrize("is_removed", [False, True])
 def test_vote_that_is_lost_with_its_only_holder_leaves_no_round_missing(is_removed):
-    simulation = start_carry_over()
+    simulation = start_fold()
     simulation.stop_peers([0])
     check_round_stays_missing(simulation, ABSENT_SERVERS, 30)
     if is_removed:
@@ -88,8 +88,8 @@ def test_vote_that_is_lost_with_its_only_holder_leaves_no_round_missing(is_remov
     wait_for_shares(simulation, TIMEOUT_SECONDS)
 
 
-def test_old_holder_that_stops_after_the_carry_over_leaves_no_round_missing():
-    simulation = start_carry_over()
+def test_old_holder_that_stops_after_the_fold_leaves_no_round_missing():
+    simulation = start_fold()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([0])
     simulation.scheduler.advance_time(60)
@@ -117,7 +117,7 @@ def abort_by_joins(server_count, join_count, holders_per_cell, voter_offset=0):
     ("server_count", "join_count", "holders_per_cell", "voter_offset"),
     [(17, 28, 96, 0), *((12, 7, 3, offset) for offset in range(4))],
 )
-def test_old_holders_stop_during_the_carry_over_of_a_larger_network(
+def test_old_holders_stop_during_the_fold_of_a_larger_network(
     server_count, join_count, holders_per_cell, voter_offset
 ):
     simulation, voter, holders = abort_by_joins(

@@ -122,14 +122,14 @@ def is_offline_in_abort(history: History, vote: Exchange) -> bool:
     return history.is_down(vote.peer, start_time, final_time)
 
 
-def check_carry_over(history: History) -> Violations:
-    for number in history.records.keys() & history.workload.carrying_rounds:
+def check_recovered_votes(history: History) -> Violations:
+    for number in history.records.keys() & history.workload.recovering_rounds:
         votes = [vote for vote in history.select_replies("vote") if vote.round == number]
         if not any(is_offline_in_abort(history, vote) for vote in votes):
             yield "abort_not_exercised", f"round {number}: no offline voter in an aborted attempt"
         for vote in votes:
             if not is_counted(history, vote):
-                yield "vote_not_carried", vote.describe_request()
+                yield "vote_not_recovered", vote.describe_request()
 
 
-CHECKS = (check_acknowledgements, check_refusals, check_inclusion, check_carry_over)
+CHECKS = (check_acknowledgements, check_refusals, check_inclusion, check_recovered_votes)

@@ -46,8 +46,6 @@ from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.monitoring import (
     AttendanceReply,
     AttendanceRequest,
-    LogVersionReply,
-    LogVersionRequest,
 )
 from tallynet.protocol.messages.relay import RelayChunk, RelayReply, RelayRequest
 from tallynet.protocol.messages.reports import (
@@ -63,7 +61,6 @@ from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, F
 from tallynet.protocol.replication.ballots import Ballots
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
-from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.leader.phone_admissions import PhoneAdmissionReporter
 from tallynet.protocol.roles.maintenance.attendance import AttendanceReader
@@ -155,7 +152,16 @@ class Attempt:
             services.listed_vote,
             services.get_measured_uplink,
         )
-        self.holder = Holder(environment, detector, disk, cell, store, height_state, cell_acceptor)
+        self.holder = Holder(
+            environment,
+            detector,
+            disk,
+            cell,
+            store,
+            height_state,
+            cell_acceptor,
+            freshness.record_degraded_height,
+        )
         self._reminder = LeaderReminder(environment, detector, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
@@ -198,16 +204,6 @@ class Attempt:
             services.folds,
             compute_tally_timeout(environment.identity.timing, history),
         )
-        self._log_confirmations = LogConfirmations(
-            environment,
-            detector,
-            disk,
-            cell,
-            store,
-            cell_acceptor,
-            services.repair.has_open_fragments,
-            services.repair.repair_open_attempt,
-        )
         self.attendance = AttendanceReader(environment, detector, epoch)
         self._confirmations = ConfirmationExchange(
             environment,
@@ -219,7 +215,7 @@ class Attempt:
             services.heartbeats.list_recipients,
         )
         self._requester = FreshnessRequester(services, cell, router, self._proposer)
-        self.margin_check = MarginCheck(services, cell, self._log_confirmations, self._proposer)
+        self.margin_check = MarginCheck(services, self._proposer)
         self.decision_path = DecisionPath(
             services,
             cell,
@@ -248,7 +244,6 @@ class Attempt:
             uploader,
             self._disperser,
             self.holder,
-            self._log_confirmations,
             self.cell_leader,
             self._proposer.supervisor,
         )
@@ -279,10 +274,8 @@ class Attempt:
             CellView: cell_routing.handle_view,
             Receipts: self.cell_leader.handle_receipts,
             DispersalRequest: cell_routing.handle_dispersal_request,
-            LogVersionRequest: self._log_confirmations.handle_request,
-            LogVersionReply: self._log_confirmations.handle_reply,
             CellRequest: self.holder.handle_request,
-            CellReply: cell_routing.handle_log_reply,
+            CellReply: self.cell_leader.handle_log_reply,
             CellClosed: self.holder.handle_closed,
             CellReport: report_routing.route_report,
             CloseRequest: report_routing.route_close_request,
@@ -355,11 +348,9 @@ class Attempt:
                 self._reminder.request_leader()
         if not self.is_ready or self.margin_check.needs_renewal():
             self._requester.send_request()
-        self.margin_check.check_missed_votes()
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self.decision_path.probe_successors()
-        self._log_confirmations.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
         self._services.forwarder.check_timeouts(self._router, self.cell.index)

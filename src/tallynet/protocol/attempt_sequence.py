@@ -169,6 +169,7 @@ class AttemptSequence:
         if ended is not None:
             self._inventory.handle_ended_height(ended.epoch.height, ended.store.fragment_store)
         self._freshness.handle_decisions(decisions)
+        self._record_missed_votes(ended, decisions)
         self._finality.handle_new_height(was_ready)
         if self._retained_label_count is not None:
             self._labels.truncate_labels(self._retained_label_count)
@@ -182,7 +183,7 @@ class AttemptSequence:
         self._folds.handle_new_height()
         self._heartbeats.handle_new_height()
         self._leases.handle_new_height()
-        self._repair.handle_decisions(None if ended is None else ended.store)
+        self._repair.handle_decisions()
         self.attempt = self._start_attempt(delivery_seconds)
         batch = None if ended is None else build_own_batch(ended.epoch.ledger, decisions[0])
         if ended is not None and batch is not None and ended.holder.lacks_closed_set:
@@ -191,6 +192,16 @@ class AttemptSequence:
         self._outbox.notify_progress()
         self._clock.schedule_check(self._clock.now)
         self._dispatch_early_messages()
+
+    def _record_missed_votes(self, ended: Attempt | None, decisions: list[Decision]) -> None:
+        """Other servers count on each holder that the decision of a batch lists as reachable."""
+        index, missed = self._identity.index, decisions
+        if ended is not None:
+            batch, cell = build_own_batch(ended.epoch.ledger, decisions[0]), ended.cell
+            is_held = batch and cell.index in batch.nonempty_cells and index in cell.rule.members
+            missed = decisions if is_held and not ended.holder.has_all_votes else decisions[1:]
+        if heights := [item.height for item in missed if index in item.reachable]:
+            self._freshness.record_degraded_height(heights[-1])
 
     def _can_postpone(self, decision: Decision) -> bool:
         """The round must be final by this decision alone, and nothing may wait for its fsync."""

@@ -145,7 +145,7 @@ class Sender:
 
     def is_server_or_named_voter(self, message: reports.InputLost) -> bool:
         if message.is_final:  # any peer can be the reader, and the proposer's poll verifies it
-            return self.is_registered(message)
+            return (self.is_server if message.batch_cell else self.is_registered)(message)
         return self.index == message.voter or self.is_server(message)
 
     def is_server_or_voter_of_named_cell(
@@ -272,11 +272,7 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     monitoring.AttendanceRequest: Sender.is_registered,
     membership.RemovalReply: Sender.is_server,
     monitoring.HeartbeatReply: Sender.is_server,
-    monitoring.ShareRequest: Sender.is_server,
-    monitoring.ShareReply: Sender.is_server,
     monitoring.AttendanceReply: Sender.is_proposer,
-    monitoring.LogVersionRequest: Sender.is_cell_holder,
-    monitoring.LogVersionReply: Sender.is_cell_holder,
     history.FreshnessReply: Sender.is_server_or_cell_voter,
     # A vote on its way into the log of its cell.
     dispersal.AdmitRequest: Sender.is_cell_voter,
@@ -290,8 +286,6 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     dispersal.UploadRequest: Sender.is_cell_holder_or_own_voter,
     dispersal.Receipts: Sender.is_cell_holder,
     cell_log.CellReply: Sender.is_cell_holder,
-    cell_log.CellLogRequest: Sender.is_cell_holder,
-    cell_log.CellLogReply: Sender.is_cell_holder,
     dispersal.Admission: Sender.is_cell_leader,
     dispersal.SlotFree: Sender.is_cell_leader,
     dispersal.ReceiptRequest: Sender.is_cell_leader,

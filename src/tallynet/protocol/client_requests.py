@@ -231,7 +231,6 @@ class ClientRequests:
         attempt = self._get_attempt()
         rounds = (
             self._repair.find_missing_round(),
-            self._repair.confirmations.find_missing_round(),
             None if attempt is None else attempt.margin_check.find_missing_round(),
             None if self._is_ready() else self._finality.last_final_round + 1,
         )

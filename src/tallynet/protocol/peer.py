@@ -39,7 +39,6 @@ from tallynet.protocol.interface import (
     StorageReader,
 )
 from tallynet.protocol.messages.base import AttemptMessage, Message
-from tallynet.protocol.messages.cell_log import CellLogReply, CellLogRequest
 from tallynet.protocol.messages.history import (
     Decided,
     FreshnessReply,
@@ -55,8 +54,6 @@ from tallynet.protocol.messages.membership import JoinRequest, RemovalReply
 from tallynet.protocol.messages.monitoring import (
     Heartbeat,
     HeartbeatReply,
-    ShareReply,
-    ShareRequest,
 )
 from tallynet.protocol.placement.delegation import estimate_fragment_seconds
 from tallynet.protocol.records.decision import Decision
@@ -131,9 +128,6 @@ class Peer:
             members = history.epoch.registry.members
             return peer in members and members[peer].is_dialable
 
-        def is_tally_lost(height: int) -> bool:
-            return self._repair.is_tally_lost(height)
-
         def estimate_queue_seconds(peer: int) -> float:
             return estimate_fragment_seconds(genesis.settings, history.epoch.layout, peer)
 
@@ -163,9 +157,14 @@ class Peer:
             history,
             self._labels.fetch_codec,
             self._blobs,
-            is_tally_lost,
         )
-        self._folds = FoldDriver(environment, history, self._height_states, self._blobs)
+        self._folds = FoldDriver(
+            environment,
+            history,
+            self._height_states,
+            self._blobs,
+            lambda: self._repair.lost_rounds[1],
+        )
         self._election = LabelElection(
             environment, history, self._labels, self._height_states.stored_sums
         )
@@ -273,10 +272,6 @@ class Peer:
             RecoveryNotice: trust.handle_recovery_notice,
             LabelsRequest: self._repair.handle_labels_request,
             LabelsReply: self._labels.handle_reply,
-            CellLogRequest: self._repair.handle_log_request,
-            CellLogReply: self._repair.handle_log_reply,
-            ShareRequest: self._repair.handle_share_request,
-            ShareReply: self._repair.confirmations.handle_reply,
             FreshnessReply: self._handle_freshness_reply,
             JoinRequest: self._handle_join_request,
             RemovalReply: self._handle_removal_reply,

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
-from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY
+from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY, reset_degraded_height
 from tallynet.protocol.interface import WriteBatch
 from tallynet.runtime.database import (
     DATABASE_FORMAT_VERSION,
@@ -71,6 +71,8 @@ def salvage_database(
             lost_keys = None  # it may have said that the disk is a copy
         if (marker := take_value(WIPED_HEIGHT_KEY)) and lost_keys is not None:
             rows[WIPED_HEIGHT_KEY] = raise_wiped_height(marker, reader.intact_keys, lost_keys)
+        if record := take_value(DISK_RECORD_KEY):
+            rows[DISK_RECORD_KEY] = reset_degraded_height(record)
         row_count = target.execute("SELECT count(*) FROM entries").fetchone()[0] + len(rows)
         header = Header(DATABASE_FORMAT_VERSION, owner, row_count, commit_count, stamp=stamp)
         commit_batch(target.cursor(), WriteBatch(rows, {}), header)

@@ -6,11 +6,9 @@ from weakref import WeakKeyDictionary
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import get_current_keepers
-from tallynet.protocol.chain.custody import Custody
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.placement.keepers import Shares
-from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.records.decision import Abort, Bootstrap, Checkpoint, Decision, Final
 from tallynet.protocol.records.ledger import Ledger
 from tallynet.simulation.node import Environment, Process
@@ -57,13 +55,6 @@ class Chain:
     def last_expired_round(self) -> int:
         """The highest round whose tally a peer may have deleted; below 1 if there is none."""
         return len(self.finals) - self._settings.retained_round_count
-
-    def list_fragment_peers(self, epoch: Epoch, cell: Cell) -> list[int]:
-        """Return the server to which the chain assigns each fragment of `cell`, one of `epoch`."""
-        custody = Custody(self._history, epoch)
-        if custody.is_listed:
-            return list(custody.get_stored_fragments(cell).values())
-        return list(cell.holders)
 
     def get_ledger(self, round_number: int) -> Ledger:
         return self._history.get_ledger(round_number)

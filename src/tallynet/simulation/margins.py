@@ -108,8 +108,8 @@ def needs_offline_server(simulation: Simulation, round_number: int) -> bool:
     epochs = map(chain.get_epoch, chain.list_attempt_heights(round_number, attempt))
     server_count = len(running.intersection(chain.epoch.layout.repairers))
     loss_count = min(_count_fleet_losses(simulation), max(1, server_count * 3 // 4))
-    for epoch, cell in ((item, cell) for item in epochs for cell in item.layout.cells):
-        peers = chain.list_fragment_peers(epoch, cell)
+    for cell in (cell for epoch in epochs for cell in epoch.layout.cells):
+        peers = cell.holders
         loads = sorted(Counter(peer for peer in peers if peer in running).values(), reverse=True)
         # A vote can be admitted without a twelfth of its fragments.
         surviving_count = sum(loads[loss_count + len(cell.holders) // 12 :])

@@ -144,4 +144,4 @@ class OfflineVoters:
             vote, _ = self._simulation.clients[voter].votes[self._round_number]
             if final_round.counted.get(voter) != get_vote_id(vote.digest):
                 detail = f"round {self._round_number} lacks the acknowledged vote of peer {voter}"
-                raise ViolationError("carry_over", detail)
+                raise ViolationError("recovered_vote", detail)

@@ -4,7 +4,11 @@ import itertools
 from collections.abc import Collection, Mapping
 
 from tallynet.protocol.environment.disk import WIPED_HEIGHT_KEY, raise_wiped_height
-from tallynet.protocol.environment.disk_record import DISK_RECORD_KEY, DiskOrigin
+from tallynet.protocol.environment.disk_record import (
+    DISK_RECORD_KEY,
+    DiskOrigin,
+    reset_degraded_height,
+)
 from tallynet.protocol.interface import Key, Table, WriteBatch
 
 
@@ -75,6 +79,8 @@ class Storage:
         if (row := self.read_row(WIPED_HEIGHT_KEY)) is not None:
             row = raise_wiped_height(row, self.list_keys(), keys)
             self.apply_batch(WriteBatch({WIPED_HEIGHT_KEY: row}, {}))
+        if (row := self.read_row(DISK_RECORD_KEY)) is not None:
+            self.apply_batch(WriteBatch({DISK_RECORD_KEY: reset_degraded_height(row)}, {}))
 
     def _delete_row(self, table: Table, number: int, name: bytes) -> None:
         if rows := {n: v for n, v in self.tables[table].pop(number, {}).items() if n != name}:

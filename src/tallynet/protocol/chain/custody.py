@@ -1,23 +1,13 @@
 """Which peers work on the votes of one height. Requesters and receivers both follow this."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from itertools import islice
 
 from tallynet.protocol.chain.history import Epoch, History
 from tallynet.protocol.placement.layout import Cell
-from tallynet.protocol.placement.repairers import (
-    REPAIRER_CHOICE_COUNT,
-    RepairView,
-    assign_stored_fragments,
-    build_repair_view,
-)
+from tallynet.protocol.placement.repairers import REPAIRER_CHOICE_COUNT
 from tallynet.protocol.records.batch import Batch
 from tallynet.protocol.records.ledger import build_own_batch
-from tallynet.tally.erasure import MAXIMUM_FRAGMENT_COUNT
-
-
-def get_repair_view(history: History) -> RepairView:
-    return build_repair_view(history.epoch.layout, history.recently_reachable)
 
 
 class Custody:
@@ -49,36 +39,19 @@ class Custody:
             return None
         return build_own_batch(self._epoch.ledger, self._history.get_decision(self._epoch.height))
 
-    def check_fragment_index(self, cell: Cell, fragment_index: int) -> None:
-        """Raise `RemoteProtocolError` for an invalid index. Repair adds parity to a batch."""
-        is_decided = self._epoch.height < self._history.height  # an abort keeps that parity
-        if not (is_decided and fragment_index < MAXIMUM_FRAGMENT_COUNT):
-            cell.check_fragment_index(fragment_index)
-
     def is_custodian(self, peer: int, voter: int) -> bool:
         """Return whether `peer` may have the fragments of `voter`, and so its whole vote."""
         if (cell := self._epoch.layout.get_cell(voter)) is None:
             return False
         return peer in cell.rule.members or peer in self.iterate_successors(cell)
 
-    def get_stored_fragments(self, cell: Cell) -> Mapping[int, int]:
-        """Return the peer that must store each fragment index of `cell`, which is listed."""
-        history, epoch = self._history, self._epoch
-        reachable = history.get_decision(epoch.height).reachable
-        return assign_stored_fragments(
-            get_repair_view(history), epoch.height, cell, len(epoch.layout.cells), reachable
-        )
-
     def iterate_successors(self, cell: Cell, first_index: int = 0) -> Iterator[int]:
-        """Yield the repairers of `cell`, starting with that of the fragment `first_index`.
+        """Yield some repairers for each absent holder, starting with the fragment `first_index`.
 
-        While many holders are unreachable, some more peers follow for each of them.
+        A cell that has lost few holders has no successors.
         """
         if not self.is_listed:
             return
-        stored = self.get_stored_fragments(cell)
-        indices = sorted(stored, key=lambda index: (index < first_index, index))
-        yield from (stored[index] for index in indices if stored[index] not in cell.rule.members)
         layout, count = self._history.epoch.layout, len(cell.holders)
         present = cell.rule.members & (layout.reachable - layout.leaving)
         if len(present) >= cell.required_fragment_count:

@@ -112,6 +112,7 @@ class History:
         # The servers whose removal a decision of format 2 or 3 has begun, without its signature.
         self.unsigned_leaving_peers = NO_PEERS
         self.recorded_sums: dict[int, Sum] = {}  # by retained or open round: its `Ledger.sum`
+        self.lost_rounds: set[int] = set()  # retained ones; see `Decision.lost_rounds`
         self._genesis = genesis
         self._disk = disk
         self._ledger = Ledger(0)  # of the open round
@@ -183,6 +184,11 @@ class History:
         if round_number < self.first_retained_round:
             return False
         return height == self.height or height in self.get_ledger(round_number).needed_heights
+
+    def is_renewal(self, height: int) -> bool:
+        """Return whether the decided `height` has ended with a checkpoint for returned servers."""
+        outcome = self.get_decision(height).outcome
+        return isinstance(outcome, Checkpoint) and bool(outcome.returned_servers)
 
     def read_decision(self, height: int) -> Decision | None:
         row = self._disk.read_row(Key(Table.DECISION, height))
@@ -361,6 +367,9 @@ class History:
             sums.pop(self._ledger.round_number, None)
         for number in [number for number in sums if number < self.first_retained_round]:
             del sums[number]
+        if lost := self.lost_rounds.union(decision.lost_rounds):
+            lost.difference_update(item.round_number for item in decision.stored)
+            self.lost_rounds = {number for number in lost if number >= self.first_retained_round}
 
     def _update_unsigned_leaving_peers(self, decision: Decision) -> None:
         """An empty `decision.leaving` ends their removal only if it could have listed them.

@@ -2,9 +2,6 @@
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.messages.cell_log import (
-    CellReply,
-)
 from tallynet.protocol.messages.dispersal import (
     AdmitRequest,
     CellView,
@@ -16,7 +13,6 @@ from tallynet.protocol.messages.dispersal import (
 )
 from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.roles.holder.holder import Holder
-from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.roles.proposer.supervisor import Supervisor
 from tallynet.protocol.roles.voter.uploader import Uploader
@@ -35,7 +31,6 @@ class CellRouting:
         uploader: Uploader,
         disperser: Disperser,
         holder: Holder,
-        log_confirmations: LogConfirmations,
         cell_leader: CellLeader,
         supervisor: Supervisor,
     ) -> None:
@@ -50,7 +45,6 @@ class CellRouting:
         self._uploader = uploader
         self._disperser = disperser
         self._holder = holder
-        self._log_confirmations = log_confirmations
         self._cell_leader = cell_leader
         self._supervisor = supervisor
         self.round_status: RoundStatus | None = None
@@ -75,10 +69,6 @@ class CellRouting:
             self._voter.handle_dispersal_request(sender, request)
         else:
             self._disperser.handle_request(sender, request)
-
-    def handle_log_reply(self, sender: int, message: CellReply) -> None:
-        self._log_confirmations.handle_acceptor_reply(sender, message.reply)
-        self._cell_leader.handle_log_reply(sender, message)
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.quorum_time is not None and self._epoch.is_server(sender):

@@ -50,7 +50,10 @@ class FreshnessRequester:
         for rank, peer in enumerate(dict.fromkeys((leader, backup))):
             if peer is not None and self._retries.should_transmit((key, rank), peer):
                 peers = PeerSet.from_indices([self._index] if height == BOOTSTRAP_HEIGHT else [])
-                incarnations = self._freshness.list_incarnations(self._epoch)
+                # A forwarder may repeat the request at the next height, where naming this process
+                # would make its receipts for blobs count as those of a restarted keeper.
+                is_proven = key and self._freshness.is_caught_up
+                incarnations = () if is_proven else self._freshness.list_incarnations(self._epoch)
                 request = FreshnessRequest(height, self._nonce, 0, peers, incarnations)
                 self._outbox.send_message(peer, request)
 

@@ -28,6 +28,7 @@ class HandoverReporter:
             has_confirmations=self._finality.has_majority,
             has_present_parent=any(peer not in self._epoch.layout.absent for peer in parents),
             history_source=self._get_history_source(),
+            degraded=PeerSet.from_indices([self._index] if self._repair.is_renewal_due else []),
         )
 
     def _build_share_evidence(self) -> HandoverEvidence:

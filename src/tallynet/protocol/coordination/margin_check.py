@@ -2,59 +2,35 @@
 
 from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.coordination.peer_services import PeerServices
-from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.placement.margins import find_required_servers, lacks_margin
-from tallynet.protocol.roles.holder.log_confirmations import LogConfirmations
 from tallynet.protocol.roles.proposer.proposer import Proposer
 
 
 class MarginCheck:
-    def __init__(
-        self,
-        services: PeerServices,
-        cell: Cell,
-        log_confirmations: LogConfirmations,
-        proposer: Proposer,
-    ) -> None:
-        self._clock = services.environment.clock
+    def __init__(self, services: PeerServices, proposer: Proposer) -> None:
         self._index = services.environment.identity.index
-        self._timing = services.environment.identity.timing
         self._epoch = services.history.epoch
         self._detector = services.detector
         self._freshness = services.freshness
-        self._heartbeats = services.heartbeats
         self._repair = services.repair
         self._inventory = services.inventory
-        self._cell = cell
-        self._log_confirmations = log_confirmations
         self._proposer = proposer
         self._first_retained_round = services.history.first_retained_round
-        self._repair_time: float | None = None  # set while this holder may have missed votes
 
     def find_missing_round(self) -> int | None:
         """Return the first round that lacks its margin until a new height, or a recovery."""
         layout = self._epoch.layout
         if self._index in layout.fleet_rule.servers and lacks_margin(layout, self._index):
             return self._first_retained_round
-        is_holder = self._index in self._cell.rule.members
-        is_incomplete = is_holder and self._repair_time is not None
-        is_incomplete |= self._log_confirmations.is_pending or self._has_unstored_recovery()
-        return self._epoch.round_number if is_incomplete or self.needs_renewal() else None
+        is_incomplete = self._has_unstored_recovery() or self.needs_renewal()
+        return self._epoch.round_number if is_incomplete else None
 
     def needs_renewal(self) -> bool:
         """Return whether this is one of `ReturnedServers`. Its requests cause their polls."""
         layout, status = self._epoch.layout, self._freshness.get_acceptor_status(self._epoch.height)
         if status is AcceptorStatus.WIPED:
             return self._index in layout.fleet_rule.servers
-        return self._index in find_required_servers(layout)
-
-    def check_missed_votes(self) -> None:
-        """Repair a holder that was cut off, once a round that waits for the heal has had time."""
-        if self._heartbeats.lacks_quorum and self._index in self._cell.rule.members:
-            self._repair_time = self._clock.now + self._timing.demand_lease_seconds
-        elif self._repair_time is not None and self._clock.check_deadline(self._repair_time):
-            self._repair_time = None
-            self._repair.repair_open_attempt()
+        return self._index in find_required_servers(layout) or self._repair.is_renewal_due
 
     def _has_unstored_recovery(self) -> bool:
         """Return whether an acknowledged vote of a released cell may be in no stored sum."""

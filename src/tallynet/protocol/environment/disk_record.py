@@ -3,8 +3,10 @@
 import enum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tallynet.protocol.interface import Key, Table
+from tallynet.protocol.records.serialization import decode_value, encode_value
 
 DISK_RECORD_KEY = Key(Table.IDENTITY, 1)
 UNBOUNDED_HEIGHT = 2**62
@@ -31,3 +33,11 @@ class DiskRecord(Struct, frozen=True, array_like=True):
     confirmed_height: int = 0
     is_restored: bool = False  # whether a copy or a restore is why the peer last counted as wiped
     is_unconfirmed: bool = False  # it was empty, and no quorum has confirmed its chain since
+    # Up to this height, the disk may lack votes or log entries that it should have, or has logged
+    # a vote that too few holders store. Those votes have their margin only in a recorded sum.
+    degraded_height: int = UNBOUNDED_HEIGHT
+
+
+def reset_degraded_height(row: bytes) -> bytes:
+    """Return the `row` of `DISK_RECORD_KEY` for a disk on which damage may have destroyed votes."""
+    return encode_value(replace(decode_value(row, DiskRecord), degraded_height=UNBOUNDED_HEIGHT))

@@ -67,8 +67,6 @@ class Mark(enum.Enum):
     UPLINK_CORRECTED = enum.auto()
     REMOVAL_REFUSED = enum.auto()
     REMOVAL_DEFERRED = enum.auto()
-    CELL_LOG_RECOVERED = enum.auto()
-    FRAGMENT_REPAIRED = enum.auto()
     REPAIRED_FRAGMENT_REQUESTED = enum.auto()
     LABELS_ELECTED_AGAIN = enum.auto()
     BLOB_REPAIRED = enum.auto()

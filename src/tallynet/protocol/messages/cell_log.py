@@ -2,10 +2,9 @@
 
 from msgspec import Struct
 
-from tallynet.consensus.messages import Ballot, Log, Natural, Reply, Request
+from tallynet.consensus.messages import Ballot, Natural, Reply, Request
 from tallynet.consensus.peer_set import PeerSet
-from tallynet.consensus.quorum import AcceptorStatus
-from tallynet.protocol.messages.base import AttemptMessage, TallyMessage
+from tallynet.protocol.messages.base import AttemptMessage
 from tallynet.protocol.records.cell_log import Admissions
 
 
@@ -18,6 +17,7 @@ class AppendReference(Struct, frozen=True, array_like=True, tag=2):
     is_close: bool
     entry_hash: bytes
     lacking_holders: PeerSet
+    is_partial: bool
     unreported: Admissions  # the votes for which the receiver has sent no receipt
 
 
@@ -45,17 +45,3 @@ class CellClosed(AttemptMessage, tag=22):
 
     length: Natural
     digest: bytes
-
-
-class CellLogRequest(TallyMessage, tag=52):
-    """A restarted holder asks another holder for its acceptor state."""
-
-    nonce: Natural
-    known_version: tuple[Ballot, Natural]
-
-
-class CellLogReply(TallyMessage, tag=53):
-    nonce: Natural
-    promised: Ballot
-    newer_log: Log | None
-    status: AcceptorStatus  # `FRESH` also once the sender has recovered that log

@@ -31,6 +31,7 @@ class HistoryRequest(Message, tag=3):
     start_height: Natural
     last_final_round: Natural
     proposal_hash: bytes = b""  # of the decision for `start_height` that the sender has accepted
+    session: Natural = 0  # the sender's with the receiver, which may not have noticed a reset
 
 
 class HistoryPage(Message, tag=4):

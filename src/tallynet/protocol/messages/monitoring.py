@@ -1,10 +1,8 @@
 """What peers tell each other for the operator's sake. No decision depends on it."""
 
-from tallynet.consensus.messages import Ballot, Natural
-from tallynet.consensus.peer_set import NO_PEERS, PeerIndex, PeerSet
+from tallynet.consensus.messages import Natural
+from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.messages.base import AttemptMessage, Message
-
-LogVersion = tuple[Ballot, Natural]
 
 
 class Heartbeat(Message, tag=90):
@@ -35,27 +33,3 @@ class AttendanceReply(AttemptMessage, tag=93):
     is_voting: bool
     admitted: PeerSet
     unreachable: PeerSet
-
-
-class ShareRequest(Message, tag=94):
-    pass
-
-
-class ShareReply(Message, tag=95):
-    """The sender's fsynced disk has its share of all rounds up to this one, or that is lost."""
-
-    last_stored_round: Natural
-    is_wiped: bool  # such a server also sends it without a request
-    confirmed_rounds: dict[PeerIndex, Natural]  # `last_stored_round` of other servers
-
-
-class LogVersionRequest(AttemptMessage, tag=98):
-    """About the cell's log and fragments of the open attempt; see log_confirmations.py."""
-
-    version: LogVersion  # that awaits confirmations
-    is_delegated: bool  # the recipient is to poll the holders
-
-
-class LogVersionReply(AttemptMessage, tag=99):
-    stored_version: LogVersion  # on the sender's fsynced disk, with its fragment of each vote
-    confirmed_version: LogVersion  # stored by enough holders

@@ -58,7 +58,8 @@ class InputLost(AttemptMessage, tag=26):
     cell_index: PeerIndex
     voter: PeerIndex | None = None
     silent_sources: PeerSet = NO_PEERS  # may have it, but have not answered the sender
-    # A final round's tally lacks all executors of a cell. `cell_index` is then the sender's cell.
+    # It concerns a final round, whose tally lacks all executors of a cell or, with `batch_cell`, a
+    # vote or a closed set. `cell_index` is then the sender's cell.
     is_final: bool = False
     is_sum: bool = False  # instead, the open round's recorded sum lacks a blob
     # The height and the cell, if they are of a batch. `cell_index` is then the sender's cell too.

@@ -78,7 +78,6 @@ class TaskRefusal(TallyMessage, tag=61):
     """Answers a `TaskRequest`: the sender reaches no source of an input, but others may."""
 
     edge: Edge
-    is_lost: bool = False  # instead, a server has proven that no server has an input
     batch_checksum: BatchChecksum = None
 
 

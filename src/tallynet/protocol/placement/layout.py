@@ -307,24 +307,6 @@ class Layout:
         """The peers that `iterate_repairers` yields."""
         return PeerSet.from_indices(self._ring)
 
-    def list_repair_cells(
-        self, peer: int, height: int, old: Placement, depth: int, fragment_count: int = 0
-    ) -> list[int]:
-        """Return the cells of `old` where `peer` is among the first `depth` repairers.
-
-        `fragment_count` defaults to the number of holders.
-        """
-        ring = np.asarray(self._ring, np.uint64)
-        if peer not in ring:
-            return []
-        cell_indices, fragment_indices = np.indices(
-            (old.cell_count, fragment_count or old.cell_holder_count), np.uint64
-        )
-        positions = mix_integers(np.array([height], np.uint64), cell_indices, fragment_indices)
-        first_repairers = np.searchsorted(mix_integers(ring), positions, side="right")
-        distances = (np.argmax(ring == peer) - first_repairers) % len(ring)
-        return [int(index) for index in np.flatnonzero((distances < depth).any(axis=1))]
-
     @cached_property
     def tree(self) -> RelayTree:
         placement, count = self.placement, self._relay_count

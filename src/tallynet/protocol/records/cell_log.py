@@ -26,8 +26,9 @@ class CellEntry(Struct, frozen=True, array_like=True):
 
     admissions: Admissions
     is_close: bool = False
-    # Of a *partial* entry: those without a receipt for a vote that has too few for its margin.
+    # Those without a receipt for a vote that has too few for its margin. Most are only late.
     lacking_holders: PeerSet = NO_PEERS
+    is_partial: bool = False  # the margin needs some of them that the leader does not reach
 
 
 class CellState:
@@ -35,9 +36,8 @@ class CellState:
         self.admissions: Admissions = {}
         self.voters = NO_PEERS  # the keys of `admissions`
         self.is_closed = False
-        self.partial_length = 0  # of the log, up to its last partial entry
         self.lacking_holders = NO_PEERS
-        self._length = 0
+        self.has_partial_entry = False
         for entry in entries:
             self.apply_entry(entry)
 
@@ -54,10 +54,8 @@ class CellState:
         self.admissions.update(added)
         self.voters |= PeerSet.from_indices(added)
         self.is_closed = entry.is_close
-        self._length += 1
-        if entry.lacking_holders:
-            self.lacking_holders |= entry.lacking_holders
-            self.partial_length = self._length
+        self.lacking_holders |= entry.lacking_holders
+        self.has_partial_entry |= entry.is_partial
         return added
 
 

@@ -107,6 +107,9 @@ class Decision(HashedRecord, frozen=True, array_like=True):
     # Both are reserved: an acceptor refuses any other value than the default.
     cluster_version: Natural = 0  # the protocol version from the next height on; 0 keeps it
     settings_order: bytes = b""
+    # Final rounds without a sum, of which every server lacks a vote or a closed set. A later sum
+    # revokes that: a voter or a backup can return with it.
+    lost_rounds: tuple[Natural, ...] = ()
 
     @property
     def changes_registry(self) -> bool:

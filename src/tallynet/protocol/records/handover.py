@@ -54,6 +54,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
     has_present_parent: bool = False
     history_source: Natural | None = None  # a responder is fetching later decisions from it
     lacking_reference: PeerSet = NO_PEERS  # they have not found the labels that votes are coded on
+    degraded: PeerSet = NO_PEERS  # they ask for a renewal; see unsummed_votes.py
 
     def __or__(self, other: "HandoverEvidence") -> "HandoverEvidence":
         if other == NO_EVIDENCE:
@@ -70,6 +71,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             self.has_present_parent or other.has_present_parent,
             other.history_source if self.history_source is None else self.history_source,
             self.lacking_reference | other.lacking_reference,
+            self.degraded | other.degraded,
         )
 
     def convert_sets(self, convert_set: Callable[[PeerSet], PeerSet]) -> Self:
@@ -79,6 +81,7 @@ class HandoverEvidence(Struct, frozen=True, array_like=True):
             taking_over=convert_set(self.taking_over),
             lacking_logs=convert_set(self.lacking_logs),
             lacking_reference=convert_set(self.lacking_reference),
+            degraded=convert_set(self.degraded),
         )
 
 

@@ -53,6 +53,7 @@ class Freshness:
         self._get_height = get_height
         self._undecided_height: float = math.inf
         self._ready_height: float = math.inf
+        self._reported_height = 0  # the highest argument of `record_degraded_height`
         # The absence of the row is the marker of a lost disk, so it needs no write to survive a
         # restart. The row is written once a `FreshnessReply` bounds the heights that were lost.
         row = disk.read_row(WIPED_HEIGHT_KEY)
@@ -73,7 +74,7 @@ class Freshness:
         elif self._record.copied_height > self._wiped_height:
             self._record_restore(self._record.copied_height)
         if not (origin is DiskOrigin.CURRENT and self._wiped_height < get_height()):
-            self._write_record(incarnation=self._nonce)
+            self._write_record(incarnation=self._nonce, degraded_height=UNBOUNDED_HEIGHT)
 
     @property
     def is_caught_up(self) -> bool:
@@ -92,6 +93,16 @@ class Freshness:
     @property
     def is_disk_unconfirmed(self) -> bool:
         return self._record.is_unconfirmed
+
+    @property
+    def degraded_height(self) -> int:
+        return self._record.degraded_height
+
+    def record_degraded_height(self, height: int) -> None:
+        """Note that a vote of `height` may have too few holders. It joins the next commit."""
+        self._reported_height = max(self._reported_height, height)
+        if self.degraded_height < height:
+            self._write_record(degraded_height=height)
 
     def get_acceptor_status(self, height: int) -> AcceptorStatus:
         if height > self._undecided_height:
@@ -144,6 +155,8 @@ class Freshness:
     def _apply_proof(self, height: int, is_held: bool) -> None:
         self._undecided_height = min(self._undecided_height, height)
         self._ready_height = min(self._ready_height, height + is_held)
+        if (degraded_height := max(height, self._reported_height)) < self.degraded_height:
+            self._write_record(degraded_height=degraded_height)
         if height < self._wiped_height:
             self._wiped_height = height
             self._disk.write_row(WIPED_HEIGHT_KEY, encode_value(height))

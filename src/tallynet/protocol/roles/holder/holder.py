@@ -1,6 +1,7 @@
 """A holder stores one fragment of each vote of its cell, and is an acceptor of the cell's log."""
 
 import math
+from collections.abc import Callable
 
 from tallynet.consensus.messages import NO_BALLOT, Accept, Reply, Request, compute_digest
 from tallynet.consensus.peer_set import PeerSet
@@ -47,20 +48,25 @@ class Holder:
         store: VoteStore,
         state: HeightState,
         acceptor: DurableAcceptor,
+        report_degraded_height: Callable[[int], None],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._index = environment.identity.index
+        self._timing = environment.identity.timing
         self._disk = disk
         self._height = store.epoch.height
         self._cell = cell
         self._store = store
         self._runner = state.runner
         self._acceptor = acceptor
+        self._report_degraded_height = report_degraded_height
         self._states = CellStateCache()
         self._reporter = ReceiptReporter(environment, disk, cell, store)
         self._standby = SliceStandby(environment, detector, cell, store, state)
         self.closing_time = -math.inf  # of the last sign that the cell is closing
+        # For the fragments that the log shows as missing here. An earlier process may have had one.
+        self._fragment_deadline = self._clock.now if acceptor.state.log.entries else math.inf
         self._counting_time = math.inf  # when to count the slices that are here
 
     @property
@@ -77,6 +83,12 @@ class Holder:
     def needs_replicas(self) -> bool:
         """Whether the standbys of the cell's slices need a copy of a vote that is dispersed now."""
         return self.is_voting_ending or not self._standby.is_streaming
+
+    @property
+    def has_all_votes(self) -> bool:
+        """Whether the log is closed, and no vote's margin needs a fragment that is not here."""
+        state = self._states.compute_state(self._acceptor.state.log.entries)
+        return state.is_closed and not self._lacks_fragments()
 
     def is_admitted(self, voter: int) -> bool:
         """Return whether this holder's log, which may not be committed, has a vote of `voter`."""
@@ -111,6 +123,11 @@ class Holder:
             state = self._states.compute_state(log.entries)
             self._reporter.discard_votes(state.admissions)
             self._standby.set_log(state, len(log.entries))
+            if state.has_partial_entry:
+                self._report_degraded_height(self._height)
+            elif self._index in state.lacking_holders and self._fragment_deadline == math.inf:
+                self._fragment_deadline = self._clock.now + self._timing.transfer_timeout_seconds
+                self._clock.schedule_check(self._fragment_deadline)
         self._report_last_votes()
 
     def handle_closed(self, sender: int, message: CellClosed) -> None:
@@ -144,9 +161,20 @@ class Holder:
 
     def check_timeouts(self) -> None:
         self._standby.check_timeouts(self.is_voting_ending)
+        if self._clock.check_deadline(self._fragment_deadline):
+            self._fragment_deadline = math.inf
+            if self._lacks_fragments():
+                self._report_degraded_height(self._height)
         if self._clock.check_deadline(self._counting_time):
             self._counting_time = math.inf
             self._runner.prepare_counting()
+
+    def _lacks_fragments(self) -> bool:
+        state = self._states.compute_state(self._acceptor.state.log.entries)
+        if self._index not in state.lacking_holders:
+            return False
+        index = self._cell.holders.index(self._index)
+        return not all(self._store.has_fragment(*vote, index) for vote in state.admissions.items())
 
     def _resolve_request(self, request: AcceptorRequest) -> Request | None:
         """Replace a reference by its entries. The leader sends them in full if that fails."""
@@ -154,7 +182,9 @@ class Holder:
             case AppendReference(ballot, start, voters, is_close, entry_hash):
                 vote_ids = dict(self._store.fragments.keys()) | request.unreported
                 admissions = {voter: vote_ids[voter] for voter in voters if voter in vote_ids}
-                entry = encode_value(CellEntry(admissions, is_close, request.lacking_holders))
+                entry = encode_value(
+                    CellEntry(admissions, is_close, request.lacking_holders, request.is_partial)
+                )
                 if compute_entry_hash(entry) == entry_hash:
                     return Accept(ballot, start, (entry,))
                 self._outbox.count_mark(Mark.CELL_ENTRY_UNKNOWN)

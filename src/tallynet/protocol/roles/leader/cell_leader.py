@@ -369,7 +369,9 @@ class CellLeader:
                 self._outbox.count_mark(Mark.CELL_CLOSED_ON_REQUEST)
             required_count = count_required_holders(self._epoch.layout, self._cell)
             lacking_holders = self._tracker.find_lacking_holders(batch, required_count)
-            entry = CellEntry(batch, is_close, lacking_holders)
+            missed_count = len(lacking_holders & self._detector.suspected)
+            is_partial = len(self._cell.holders) - missed_count < required_count
+            entry = CellEntry(batch, is_close, lacking_holders, is_partial)
             self._log.append_entry(entry, self._tracker.find_unreported_votes(batch))
 
     def _handle_commit(self, added: Admissions) -> None:

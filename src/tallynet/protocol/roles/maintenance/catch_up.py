@@ -70,9 +70,9 @@ class CatchUp:
         self._request_time = math.inf
         self._fetched = FetchedDecisions(disk, history)
         self._retries = detector.create_retries()
-        # Until when a page may be in transit, by (requester, its session, start height). The
+        # Until when a page may be in transit, by (requester, both sessions, start height). The
         # transport drops only equal copies, and a page changes with each decision of its sender.
-        self._page_times: dict[tuple[int, int, int], float] = {}
+        self._page_times: dict[tuple[int, int, int, int], float] = {}
 
     @property
     def source(self) -> int | None:
@@ -101,7 +101,7 @@ class CatchUp:
             self._outbox.send_message(sender, Decided(history.height, request.proposal_hash))
             return
         self._page_times = {key: t for key, t in self._page_times.items() if self._clock.now < t}
-        key = (sender, self._detector.get_session(sender), request.start_height)
+        key = (sender, self._detector.get_session(sender), request.session, request.start_height)
         if key in self._page_times:
             return
         # The requester may have fetched as much from another source, or in an earlier process.
@@ -172,7 +172,11 @@ class CatchUp:
         elif self._retries.should_transmit(next_height := self._fetched.next_height, source):
             last_final_round = self._history.last_final_round
             request = HistoryRequest(
-                self._history.height, next_height, last_final_round, get_proposal_hash()
+                self._history.height,
+                next_height,
+                last_final_round,
+                get_proposal_hash(),
+                self._detector.get_session(source),
             )
             self._requested_sources.add(source)
             self._outbox.send_message(source, request)

@@ -48,6 +48,10 @@ class Backfill(ABC):
         rounds = (unsearched, *self.list_blocked_rounds(), *self._list_unsynced_rounds())
         return min(filter(None, rounds), default=None)
 
+    def find_reported_round(self) -> int | None:
+        """Return the missing round that the status names."""
+        return self.find_missing_round()
+
     def restart_searches(self, includes_lost: bool) -> None:
         """Search the blocked rounds again at once, and count them as missing until then."""
         self._cursor, self._blocked = min([self._cursor, *self._blocked]), {}

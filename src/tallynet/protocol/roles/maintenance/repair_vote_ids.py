@@ -1,5 +1,6 @@
 """A few of today's servers, the *archivists*, store the vote ids of a summed or expired batch."""
 
+import math
 from collections.abc import Iterator
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -27,9 +28,27 @@ class VoteIdRepair(Backfill):
         self._repairers = history.epoch.layout.repairers
         self._sums = dict(history.recorded_sums)
         self._first_round = history.first_retained_round
+        self._was_complete = False  # at the last check
+        self._report_time = -math.inf
+
+    def find_reported_round(self) -> int | None:
+        """Omit the fetch that follows each sum: the holders keep their closed sets meanwhile.
+
+        With fast rounds, some archivist would otherwise always report a round.
+        """
+        if self._clock.now < self._report_time:
+            return min(self.list_blocked_rounds(), default=None)
+        return self.find_missing_round()
+
+    def check_timeouts(self) -> None:
+        super().check_timeouts()
+        self._was_complete = self.find_missing_round() is None
 
     def handle_decisions(self) -> None:
         history, sums = self._history, self._history.recorded_sums
+        if self._was_complete:
+            self._report_time = self._clock.now + self._timing.demand_lease_seconds
+        self._was_complete = False
         summed = (number for number, stored in sums.items() if self._sums.get(number) != stored)
         for number in (*summed, *range(self._first_round, history.first_retained_round)):
             self._restart_round(number)
@@ -40,7 +59,7 @@ class VoteIdRepair(Backfill):
             self.restart_searches(includes_lost=True)
         had_all_rounds = self._index in previous and len(previous) <= ARCHIVIST_COUNT
         if current != previous and not had_all_rounds:
-            self._cursor = 1
+            self._cursor, self._report_time = 1, -math.inf
 
     def _get_stop_round(self) -> int:
         return max(self._history.first_retained_round - 1, *self._sums, 0) + 1

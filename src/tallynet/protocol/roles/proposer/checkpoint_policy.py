@@ -57,7 +57,7 @@ class CheckpointPolicy:
             bool(self._changes)
             or self._prover.has_untolerated_peers
             or self._returned.is_renewal_due
-            or self._folds.is_recording_due
+            or self._is_recording_due()
             or self._supervisor.is_checkpointing
             or bool(self._epoch.ledger.released)
             or self._is_height_full()
@@ -106,7 +106,7 @@ class CheckpointPolicy:
             return None
         if self._returned.is_renewal_due or supervisor.losses.list_proven_losses(LossKind.READ):
             return Mark.CHECKPOINT_FOR_RENEWAL
-        if self._folds.is_recording_due or self._is_open_sum_due():
+        if self._is_recording_due() or self._is_open_sum_due():
             return Mark.CHECKPOINT_FOR_SUM
         delay = self._timing.membership_delay_seconds if supervisor.is_voting else 0
         if not self._changes or self._clock.now < self._changes.start_time + delay:
@@ -115,6 +115,15 @@ class CheckpointPolicy:
         is_outdated = plan.needs_layout or plan.leaving != self._epoch.layout.leaving
         has_changes = joins or plan.applied or plan.accepted or self._changes.key_orders
         return Mark.CHECKPOINT_FOR_MEMBERSHIP if has_changes or is_outdated else None
+
+    def _is_recording_due(self) -> bool:
+        """Return whether a decision should record the sum of a final round, or its loss."""
+        if self._folds.is_recording_due or self._supervisor.losses.list_lost_heights():
+            return True
+        rounds = {stored.round_number for stored in self._folds.list_sums(NO_PEERS)}
+        return (
+            bool(rounds - {self._epoch.round_number}) and self._fold_policy.are_final_sums_awaited
+        )
 
     def _is_open_sum_due(self) -> bool:
         """Return whether the open round's stored sum should no longer wait for another decision."""

@@ -4,7 +4,6 @@ from functools import cached_property
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.protocol.chain.history import History
-from tallynet.protocol.records.decision import Checkpoint
 
 MAX_BATCH_COUNT = 32
 
@@ -29,6 +28,12 @@ class FoldPolicy:
         return has_renewal or bool(holders - (epoch.layout.reachable - unreachable))
 
     @cached_property
+    def are_final_sums_awaited(self) -> bool:
+        """Whether a removal, or the status of a renewed server, waits for them to be recorded."""
+        heights = range(self._epoch.round_height, self._epoch.height)[-MAX_BATCH_COUNT:]
+        return bool(self._epoch.layout.leaving) or any(map(self._history.is_renewal, heights))
+
+    @cached_property
     def _is_large(self) -> bool:
         ledger = self._epoch.ledger
         has_most_votes = 2 * len(ledger.summed_voters) <= len(ledger.voters)
@@ -42,6 +47,5 @@ class FoldPolicy:
         for height in range(min(heights, default=epoch.height), epoch.height):
             if height in heights:
                 servers |= history.get_decision(height - 1).reachable & epoch.registry.servers
-            outcome = history.get_decision(height).outcome
-            has_renewal |= isinstance(outcome, Checkpoint) and bool(outcome.returned_servers)
+            has_renewal |= history.is_renewal(height)
         return servers, has_renewal

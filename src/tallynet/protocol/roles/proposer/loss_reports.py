@@ -15,6 +15,7 @@ class LossKind(enum.Enum):
     VOTES = enum.auto()  # a vote or a closed set of the open round
     SUM = enum.auto()  # a blob of the open round's sum
     READ = enum.auto()  # all executors of a cell of a final round
+    TALLY = enum.auto()  # a vote or a closed set of a final round, which every server lacks
 
 
 class Loss(NamedTuple):
@@ -49,7 +50,9 @@ class LossReports:
         return bool(self._list_reports())
 
     def add_report(self, message: InputLost) -> None:
-        kind = LossKind.READ if message.is_final else LossKind.VOTES
+        kind = LossKind.VOTES
+        if message.is_final:
+            kind = LossKind.TALLY if message.batch_cell else LossKind.READ
         cell = message.batch_cell or (self._height, message.cell_index)
         loss = Loss(
             LossKind.SUM if message.is_sum else kind, message.silent_sources, *cell, message.voter
@@ -74,6 +77,10 @@ class LossReports:
     def list_losses(self, kind: LossKind) -> list[Loss]:
         """Return also those whose silent sources have answered the last poll."""
         return [loss for loss in self._list_reports() if loss.kind is kind]
+
+    def list_lost_heights(self) -> set[int]:
+        """Return those of final rounds that no server can count."""
+        return {loss.height for loss in self.list_proven_losses(LossKind.TALLY)}
 
     def find_report_time(self, kind: LossKind) -> float:
         """Return that of the last report which the last poll confirms."""

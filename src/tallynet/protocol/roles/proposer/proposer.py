@@ -90,6 +90,7 @@ class Proposer:
             environment, detector, disk, height_state, router, tally_timeout_seconds
         )
         self._epoch = height_state.epoch
+        self._history = history
         self._acceptor = acceptor
         self._relay = relay
         self._child_level = router.top_level - 1
@@ -391,7 +392,7 @@ class Proposer:
         if is_complete:
             self._silent = self._epoch.registry.acceptors - responders.members
             self.supervisor.losses.record_complete_poll(responders.members)
-        self._returned.handle_poll_quorum(responders, is_complete)
+        self._returned.handle_poll_quorum(responders, self._evidence.degraded, is_complete)
         self._prover.handle_poll_quorum(responders, is_complete, self._evidence.has_confirmations)
         self._clock.schedule_check(self._clock.now)
 
@@ -461,6 +462,7 @@ class Proposer:
             + self._prover.list_joining_incarnations(joins, nonces),
             needs_confirmations=result is not None and epoch.registry.has_intermittent_peers,
             resets_codec=isinstance(outcome, Abort) and outcome.cause is AbortCause.LOST_LABELS,
+            lost_rounds=self._list_lost_rounds(),
         )
         # A round waits for an abort, and for the next one if peers fail during its transfer. So
         # corrections enlarge it only if the tally was too slow, which wrong rates can cause.
@@ -469,6 +471,11 @@ class Proposer:
         decision = plan_rebalance(self._settings, epoch, decision, uplinks)
         leader.append_entry(encode_proposal(Proposal(decision, labels)))
         self._broadcast_accept(leader)
+
+    def _list_lost_rounds(self) -> tuple[int, ...]:
+        history, heights = self._history, self.supervisor.losses.list_lost_heights()
+        rounds = history.list_unstored_rounds() if heights else []
+        return tuple(n for n in rounds if heights.intersection(history.list_heights(n)))
 
     def _select_outcome(self, fleet: FleetState, ledger: Ledger) -> Abort | Checkpoint | None:
         if self._aborts.is_confirmed:

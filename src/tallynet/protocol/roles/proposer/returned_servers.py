@@ -1,7 +1,7 @@
 """The servers that answer polls, but count in full only after the next decision.
 
-Such a server has returned to a layout that needs it for its margin, or has a new disk. While one
-counts as wiped, moved servers do too.
+Such a server has returned to a layout that needs it for its margin, has a new disk, or knows of
+votes that only a fold protects. While one counts as wiped, moved servers do too.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -29,10 +29,12 @@ class ReturnedServers:
     def is_renewal_due(self) -> bool:
         return bool(self.peers) and self._clock.now >= self._start_time + self._compute_delay()
 
-    def handle_poll_quorum(self, responders: Responders, is_complete: bool) -> None:
+    def handle_poll_quorum(
+        self, responders: Responders, degraded: PeerSet, is_complete: bool
+    ) -> None:
         layout = self._epoch.layout
         returned = responders.members & find_required_servers(layout)
-        returned |= responders.wiped & layout.fleet_rule.servers
+        returned |= (responders.wiped | degraded) & layout.fleet_rule.servers
         if returned and not has_most_holders(layout, responders.members):
             returned = NO_PEERS
         self.peers = returned if is_complete else self.peers | returned

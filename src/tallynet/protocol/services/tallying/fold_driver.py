@@ -6,6 +6,7 @@ their keepers. The next decision records it. See journal/decisions/folds.md.
 
 import math
 from collections import Counter
+from collections.abc import Callable
 
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.chain.current_keepers import are_receipts_reliable
@@ -29,6 +30,7 @@ class FoldDriver:
         history: History,
         height_states: HeightStates,
         blobs: BlobStore,
+        list_lost_rounds: Callable[[], list[int]],
     ) -> None:
         self._clock = environment.clock
         self._index = environment.identity.index
@@ -36,6 +38,7 @@ class FoldDriver:
         self._history = history
         self._height_states = height_states
         self._blobs = blobs
+        self._list_lost_rounds = list_lost_rounds
         self._deadlines: dict[int, float] = {}  # by final round that is being folded
         self._timeout_counts: Counter[int] = Counter()  # by final round
         self._open_height: int | None = None  # the fold of the open round is that of this height
@@ -146,7 +149,8 @@ class FoldDriver:
         counts.update(number for number, time in self._deadlines.items() if now >= time)
         active = {number: time for number, time in self._deadlines.items() if now < time}
         rounds = [number for number in self._unstored_rounds if number not in self._sums]
-        rounds.sort(key=lambda number: (counts[number], number not in active, -number))
+        lost = self._list_lost_rounds()  # a voter or a backup may yet return with what they lack
+        rounds.sort(key=lambda n: (n in lost, counts[n], n not in active, -n))
         self._timeout_counts = Counter({n: counts[n] for n in rounds if counts[n]})
         self._deadlines = {
             number: active.get(number, now + self._timing.job_timeout_seconds * 2 ** counts[number])

@@ -43,7 +43,7 @@ from tallynet.protocol.services.tallying.work_queue import WorkGroup, WorkQueue
 from tallynet.tally.codec import VectorCodec
 from tallynet.tally.paged_tally import PagedTally
 
-# Without a limit, reading or repairing many tallies keeps each in memory for its whole lease.
+# Without a limit, reading or folding many tallies keeps each in memory for its whole lease.
 MAX_FINISHED_HEIGHT_COUNT = 3
 
 
@@ -80,7 +80,6 @@ class HeightStates:
         history: History,
         fetch_codec: Callable[[Epoch], VectorCodec | None],
         blobs: BlobStore,
-        is_tally_lost: Callable[[int], bool],
     ) -> None:
         self._environment = environment
         self._clock = environment.clock
@@ -91,7 +90,6 @@ class HeightStates:
         self._history = history
         self._fetch_codec = fetch_codec
         self._blobs = blobs
-        self._is_tally_lost = is_tally_lost
         self.connections = VoterConnections(environment, detector, history)
         self._work = WorkQueue(environment.clock)
         self.stored_sums = StoredSums(environment, blobs, self._create_work_group)
@@ -116,7 +114,6 @@ class HeightStates:
             self._history,
             lambda _: VectorCodec(settings.probe_count, settings.class_count, None),
             self._blobs,
-            self._is_tally_lost,
         )
 
     def get_store(self, height: int) -> VoteStore:
@@ -194,14 +191,6 @@ class HeightStates:
             if runner is None
             else runner.read_rows(start, stop, final.tally_digest, permission)
         )
-
-    def list_reported_losses(self) -> list[int]:
-        """Return the heights at which a read of this peer waits for an input that is lost."""
-        return [
-            h
-            for h, state in self._height_states.items()
-            if any(runner.has_lost_read for runner in state.runners.values())
-        ]
 
     def unload_height(self, height: int) -> None:
         if (store := self._stores.pop(height, None)) is not None:
@@ -309,7 +298,6 @@ class HeightStates:
                 state.codec,
                 self._ledger_sums.demand_tally,
                 self._blobs,
-                partial(self._is_tally_lost, height),
             )
 
     def _demand_batch_rows(

@@ -151,26 +151,9 @@ class FragmentReconstruction:
         rebuild.search.renew_demand()
         return rebuild
 
-    def restore_fragment(self, voter: int, vote_id: VoteId, fragment_index: int) -> bool | None:
-        """Rebuild the vote on this peer, in one pass over its sources, and store the fragment.
-
-        Return whether that has succeeded, or None until the pass has ended.
-        """
-        rebuild = self.rebuild_vote(voter, vote_id)
-        if rebuild.vote is not None:
-            self._store.add_fragments(_build_fragments(rebuild, [fragment_index]))
-        elif rebuild.silent_sources is None:
-            return None
-        self.discard_rebuild(rebuild)
-        return rebuild.vote is not None
-
-    def discard_rebuild(self, rebuild: Rebuild) -> None:
-        if not rebuild.requests:
-            del self._rebuilds[rebuild.voter, rebuild.vote_id]
-
     def handle_restore_request(self, sender: int, request: RestoreRequest) -> None:
         cell = self._store.get_voter_cell(request.voter)
-        self._store.custody.check_fragment_index(cell, request.fragment_index)
+        cell.check_fragment_index(request.fragment_index)
         self._detector.adopt_suspicions(request.unreachable)
         rebuild = self.rebuild_vote(request.voter, request.vote_id)
         rebuild.requests[sender, request.fragment_index] = None

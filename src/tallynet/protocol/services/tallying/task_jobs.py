@@ -41,7 +41,6 @@ class Job:
     permission: TallyPermission | None = None
     executors: dict[tuple[Edge, int], int] = field(default_factory=dict)  # as last selected
     refusals: dict[Edge, Refusals] = field(default_factory=dict)
-    loss_expiries: dict[Edge, float] = field(default_factory=dict)  # of the reports of a loss
     subscribers: dict[tuple[int, Edge], Subscription] = field(default_factory=dict)
     transfers: set[tuple[int, Edge]] = field(default_factory=set)  # whose last page is unsent
     is_started: bool = False  # whether it has all inputs or, for a COUNT task, the closed set

@@ -1,8 +1,7 @@
 """Requests the missing inputs of a demanded job, each from its first reachable executor.
 
 An executor that cannot reach the sources of an input, although others may, *refuses* the task, and
-its consumer turns to the next executor. A proven loss is passed up to the reader instead, while the
-tasks go on.
+its consumer turns to the next executor.
 """
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -88,21 +87,11 @@ class InputRequester:
 
     def handle_refusal(self, sender: int, refusal: TaskRefusal) -> None:
         for job in self._table.waiting_jobs.get(refusal.edge, []):
-            if refusal.is_lost:
-                job.loss_expiries[refusal.edge] = (
-                    self._clock.now + self._timing.demand_lease_seconds
-                )
-            elif job.kind is TaskKind.STORE:  # it has no other source
-                self.send_refusals(job, is_lost=False)
+            if job.kind is TaskKind.STORE:  # it has no other source
+                self._send_refusals(job)
             else:
                 job.refusals.setdefault(refusal.edge, Refusals(self._environment)).add_peer(sender)
             self._clock.schedule_check(self._clock.now)
-
-    def has_lost_input(self, job: Job) -> bool:
-        return any(
-            self._clock.now < expiry and edge in job.inputs and job.inputs[edge] is None
-            for edge, expiry in job.loss_expiries.items()
-        )
 
     def refuse_if_inconclusive(self, job: Job, silent_sources: PeerSet | None) -> None:
         """The job goes on until its demand expires, and its consumers still get the output."""
@@ -113,14 +102,14 @@ class InputRequester:
             and self._store.is_search_inconclusive(silent_sources, job.unreachable)
             and self._clock.check_deadline(deadline)
         ):
-            self.send_refusals(job, is_lost=False)
+            self._send_refusals(job)
 
-    def send_refusals(self, job: Job, is_lost: bool) -> None:
+    def _send_refusals(self, job: Job) -> None:
         for peer, edge in job.subscribers:
-            if job.retries.should_transmit((TaskRefusal, peer, edge, is_lost), peer):
+            if job.retries.should_transmit((TaskRefusal, peer, edge), peer):
                 self._outbox.count_mark(Mark.TASK_REFUSED)
                 heights = (self._store.current_height, self._epoch.height)
-                refusal = TaskRefusal(*heights, edge, is_lost, self._plan.batch_checksum)
+                refusal = TaskRefusal(*heights, edge, self._plan.batch_checksum)
                 self._outbox.send_message(peer, refusal)
 
     def _handle_exhausted_executors(self, job: Job, edge: Edge, refusers: PeerSet) -> None:

@@ -10,7 +10,6 @@ closes its cell, and so run while that entry commits. Each output names its vote
 the proposer takes only labels whose checksum is that of the committed closed sets.
 """
 
-from collections.abc import Callable
 from random import Random
 
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
@@ -67,7 +66,6 @@ class TaskRunner:
         codec: VectorCodec,
         demand_ledger_tally: LedgerSource,
         blobs: BlobStore,
-        is_tally_lost: Callable[[], bool],
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
@@ -84,7 +82,6 @@ class TaskRunner:
         self._store = store
         self._codec = codec
         self._blobs = blobs
-        self._is_tally_lost = is_tally_lost
         self._environment = environment
         self._random = random
         self._reconstruction = reconstruction
@@ -100,12 +97,6 @@ class TaskRunner:
         return not self._work.pending and all(
             job.is_returned if job.task is None else job.output is not None and not job.transfers
             for job in self._jobs.values()
-        )
-
-    @property
-    def has_lost_read(self) -> bool:
-        return any(
-            job.task is None and self._requester.has_lost_input(job) for job in self._jobs.values()
         )
 
     def close(self) -> None:
@@ -343,8 +334,6 @@ class TaskRunner:
                 )
             ):
                 self._requester.request_input(job, edge)
-        if self._is_tally_lost() or self._requester.has_lost_input(job):
-            self._requester.send_refusals(job, is_lost=True)
 
     def _find_waiting_jobs(self, edge: Edge) -> list[Job]:
         if self._is_current:  # a pushed input can arrive before its task has a job

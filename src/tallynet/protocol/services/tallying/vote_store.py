@@ -14,7 +14,6 @@ from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.fetch import Fetch, Fetches
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.environment.request import UNPACED_PASS_COUNT
 from tallynet.protocol.interface import Key, Table
 from tallynet.protocol.messages.dispersal import Fragment
 from tallynet.protocol.messages.reports import InputLost
@@ -90,7 +89,7 @@ class VoteStore:
 
     @property
     def _is_archived(self) -> bool:
-        """Whether archivists store the vote ids, since no repair of the votes copies them."""
+        """Whether archivists store the vote ids of this height."""
         history, number = self._history, self.epoch.round_number
         return number < history.first_retained_round or history.is_summed(number, self.epoch.height)
 
@@ -151,7 +150,7 @@ class VoteStore:
         for voter, _, fragment_index, _ in fragments:
             if cell is None or voter not in cell.voters:
                 cell = self.get_voter_cell(voter)
-            self.custody.check_fragment_index(cell, fragment_index)
+            cell.check_fragment_index(fragment_index)
         self.fragment_store.add_fragments(fragments)
 
     def save_fragments(self) -> None:
@@ -193,15 +192,6 @@ class VoteStore:
             self._fetches.demand_value(cell.index, lambda: self._create_fetch(cell))
         return closed_set
 
-    def discard_paced_search(self, cell: Cell) -> None:
-        """Make the next `fetch_closed_set` ask every source again at once.
-
-        An earlier pass is not interrupted: a client may be waiting for `has_search_ended`.
-        """
-        if (fetch := self._fetches.get(cell.index)) and fetch.failure_count >= UNPACED_PASS_COUNT:
-            del self._fetches[cell.index]
-            self._collectors.pop(cell.index, None)
-
     def get_silent_sources(self, cell: Cell) -> PeerSet | None:
         """Return the sources of the closed set that have not answered, if its search has failed.
 
@@ -226,28 +216,40 @@ class VoteStore:
             return True
         return silent_sources is not None and self._fetches[cell.index].failure_count > 1
 
-    def report_loss(self, cell: Cell, silent_sources: PeerSet, voter: int | None = None) -> None:
-        """Report the vote of `voter`, or else the closed set, if the open round's tally needs it.
+    def report_loss(
+        self, cell: Cell, silent_sources: PeerSet | None, voter: int | None = None
+    ) -> None:
+        """Report the vote of `voter`, or else the closed set, if a tally needs it.
 
-        The proposer aborts if the reports continue, and its polls reach none of `silent_sources`.
+        For the open round, the proposer aborts if the reports continue, and its polls reach none of
+        `silent_sources`. A final round is lost once no server is silent, which a decision records.
         Repeat the call on every tick while the loss lasts: one search can outlast a report.
         """
-        height, current, index = (
-            self.epoch.height,
-            self._history.epoch,
-            self._environment.identity.index,
-        )
+        history, height, number = self._history, self.epoch.height, self.epoch.round_number
+        current, index = history.epoch, self._environment.identity.index
+        if self._clock.now < self._report_time or number < history.first_retained_round:
+            return
+        if (is_final := number < current.round_number) and (
+            number in history.lost_rounds
+            or not is_absence_proven(silent_sources, current.registry.servers)
+        ):
+            return
         is_needed = height == current.height or any(
             batch.height == height and cell.index in batch.closed_set_checksums
-            for batch in current.ledger.batches
+            for batch in history.get_ledger(number).batches
         )
         route = cell if height == current.height else current.layout.get_cell(index)
-        if is_needed and route is not None and self._clock.now >= self._report_time:
+        if is_needed and route is not None:
             self._report_time = self._clock.now + self._timing.retry_delay_seconds
             self._outbox.count_mark(Mark.CLOSED_SET_LOST if voter is None else Mark.VOTE_LOST)
-            subject = None if height == current.height else (height, cell.index)
             report = InputLost(
-                current.height, 0, route.index, voter, silent_sources, batch_cell=subject
+                current.height,
+                0,
+                route.index,
+                voter,
+                silent_sources or NO_PEERS,
+                is_final,
+                batch_cell=None if height == current.height else (height, cell.index),
             )
             self._outbox.send_message(index, report)
 
@@ -280,7 +282,7 @@ class VoteStore:
         return silent_sources is not None and not is_absence_proven(silent_sources, available)
 
     def iterate_repairers(self, cell: Cell) -> Iterator[int]:
-        """Yield the peers that can have fragments of `cell` from background repair."""
+        """Yield the peers that can have fragments of `cell` as successors, or from format 6."""
         current = self._history.epoch
         if self.custody.is_listed:
             if (key := (cell.index, current.height)) != self._repairers[0]:
@@ -388,7 +390,7 @@ class VoteStore:
             self._detector,
             lambda: self._iterate_closed_set_sources(cell),
             lambda: ClosedSetRequest(self._history.height, height, cell.index),
-            lambda: self.report_loss(cell, self.get_silent_sources(cell) or NO_PEERS),
+            lambda: self.report_loss(cell, self.get_silent_sources(cell)),
         )
 
     def _iterate_closed_set_sources(self, cell: Cell) -> Iterator[int]:

@@ -1,14 +1,13 @@
-"""A server that fails before it has stored its share leaves `first_missing_round` set."""
+"""A server that fails before a sum has replaced the votes that it lacks leaves a round missing."""
 
 import pytest
 
-from tallynet.protocol.messages.tallying import FragmentsReply, RestoreRequest
+from tallynet.protocol.messages.tallying import FragmentsReply
 from tallynet.simulation.margins import check_margins, wait_for_shares
 from tallynet.simulation.scenario import build_member
 from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
-    count_sent_messages,
     get_status,
     list_running_peers,
     run_round,
@@ -17,7 +16,6 @@ from tests.simulation.support import (
 )
 from tests.simulation.test_maintenance import start_servers_and_phones
 
-pytestmark = pytest.mark.usefixtures("unrecorded_sums")
 PEER_COUNT = 12
 
 
@@ -36,11 +34,12 @@ def stop_after_assignment(simulation, servers, observer=0):
     simulation.stop_peers(servers)
 
 
-def check_missing_until_return(simulation, servers):
+def check_missing_until_return(simulation, servers, start_folds):
     for _ in range(120):
         simulation.scheduler.advance_time(0.5)
         assert get_status(simulation, 0).first_missing_round == 1
     start_peers(simulation, servers)
+    start_folds()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     check_margins(simulation)
 
@@ -54,37 +53,39 @@ def start_with_final_rounds(server_count, stopped_servers=()):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_returned_servers_fail_during_their_repair(is_restarted):
+def test_returned_servers_fail_during_their_repair(is_restarted, unrecorded_sums):
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     stop_after_assignment(simulation, [1, 2])
     if is_restarted:
         simulation.stop_peers([0])
         simulation.start_peers([0])
-    check_missing_until_return(simulation, [1, 2])
+    check_missing_until_return(simulation, [1, 2], unrecorded_sums)
 
 
-def test_joined_server_fails_during_its_repair():
+def test_joined_server_fails_during_its_repair(unrecorded_sums):
     simulation = start_with_final_rounds(1)
     simulation.add_node(build_member(PEER_COUNT))
     stop_after_assignment(simulation, [PEER_COUNT])
-    check_missing_until_return(simulation, [PEER_COUNT])
+    check_missing_until_return(simulation, [PEER_COUNT], unrecorded_sums)
 
 
-def test_server_with_a_new_disk_fails_during_its_repair():
+def test_server_with_a_new_disk_fails_during_its_repair(unrecorded_sums):
     simulation = start_with_final_rounds(2)
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.wipe_peer(1)
     simulation.start_peers([1])
-    counts = count_sent_messages(simulation)
-    simulation.wait_until(lambda: counts[RestoreRequest] > 0, TIMEOUT_SECONDS, "the repair")
+    freshness = simulation.nodes[1].process.peer._freshness
+    simulation.wait_until(lambda: freshness.has_newest_decision, TIMEOUT_SECONDS, "the repair")
     simulation.scheduler.advance_time(0.1)
     assert get_status(simulation, 1).first_missing_round == 1
     simulation.stop_peers([1])
-    check_missing_until_return(simulation, [1])
+    check_missing_until_return(simulation, [1], unrecorded_sums)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_new_disk_stays_unconfirmed_after_a_decision_omits_its_server(is_restarted, monkeypatch):
+def test_new_disk_stays_unconfirmed_after_a_decision_omits_its_server(
+    is_restarted, monkeypatch, unrecorded_sums
+):
     simulation = start_servers_and_phones(4, 3)
     synchronize_unix_clocks(simulation, monkeypatch)
     run_round(simulation, range(7))
@@ -92,20 +93,20 @@ def test_new_disk_stays_unconfirmed_after_a_decision_omits_its_server(is_restart
     simulation.wipe_peer(3)
     simulation.network.lost_types.add(FragmentsReply)
     simulation.start_peers([3])
-    simulation.wait_until(
-        lambda: get_status(simulation, 0).first_missing_round == 1, TIMEOUT_SECONDS, "the new disk"
-    )
+    freshness = simulation.nodes[3].process.peer._freshness
+    simulation.wait_until(lambda: freshness.has_newest_decision, TIMEOUT_SECONDS, "the new disk")
+    assert get_status(simulation, 3).first_missing_round == 1
     simulation.stop_peers([3])
     simulation.network.lost_types.clear()
     run_round(simulation, list_running_peers(simulation))
     if is_restarted:
         simulation.stop_peers(range(3))
         start_peers(simulation, range(3))
-    check_missing_until_return(simulation, [3])
+    check_missing_until_return(simulation, [3], unrecorded_sums)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_decision_lists_a_holder_that_has_missed_votes(is_restarted):
+def test_decision_lists_a_holder_that_has_missed_votes(is_restarted, unrecorded_sums):
     simulation = start_servers_and_phones(4, 3)
     admit_votes(simulation, [3])
     cut = simulation.cut_off_peers([3])
@@ -116,12 +117,13 @@ def test_decision_lists_a_holder_that_has_missed_votes(is_restarted):
     if is_restarted:
         simulation.stop_peers(range(3))
         start_peers(simulation, range(3))
-    check_missing_until_return(simulation, [3])
+    check_missing_until_return(simulation, [3], unrecorded_sums)
 
 
-def test_share_confirmations_survive_an_immediate_restart():
+def test_restart_after_the_folds_leaves_no_final_round_missing(unrecorded_sums):
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     start_peers(simulation, [1, 2])
+    unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([0, 2])
     simulation.start_peers([0])
@@ -129,9 +131,10 @@ def test_share_confirmations_survive_an_immediate_restart():
     assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
 
 
-def test_server_that_fails_after_its_repair_leaves_no_round_missing():
+def test_server_that_fails_after_its_repair_leaves_no_round_missing(unrecorded_sums):
     simulation = start_with_final_rounds(3, stopped_servers=[1, 2])
     start_peers(simulation, [1, 2])
+    unrecorded_sums()
     wait_for_shares(simulation, TIMEOUT_SECONDS)
     simulation.stop_peers([2])
     simulation.scheduler.advance_time(60)
@@ -144,7 +147,7 @@ def test_server_that_fails_after_its_repair_leaves_no_round_missing():
     assert get_status(simulation, 0).first_missing_round in (None, simulation.last_final_round + 1)
 
 
-def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks():
+def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks(unrecorded_sums):
     simulation = start_servers_and_phones(12, 5)
     run_round(simulation, range(17))
     for server in (10, 11):
@@ -156,4 +159,4 @@ def test_over_a_twelfth_of_a_large_cell_fails_during_the_repair_of_new_disks():
         assert get_status(simulation, server).first_missing_round == 1
         simulation.stop_peers([server])
         simulation.network.lost_types.clear()
-    check_missing_until_return(simulation, [10, 11])
+    check_missing_until_return(simulation, [10, 11], unrecorded_sums)

@@ -2,15 +2,18 @@
 
 import pytest
 
-from tallynet.protocol.messages.dispersal import Receipts
+from tallynet.protocol.messages.dispersal import Receipts, StoreFragments
+from tallynet.protocol.records.cell_log import CellState
 from tallynet.simulation.margins import wait_for_shares
 from tests.simulation.support import (
+    FIXED_RATES,
     TIMEOUT_SECONDS,
     admit_votes,
-    count_sent_messages,
     get_status,
+    list_checkpoints,
     list_running_peers,
     run_round,
+    start_network,
     submit_votes,
 )
 from tests.simulation.test_maintenance import start_servers_and_phones
@@ -93,10 +96,61 @@ def test_votes_without_a_fault_leave_no_round_missing():
     assert get_status(simulation, 0).vote == "admitted"
 
 
-def test_votes_without_a_fault_cause_no_poll_of_scarce_holders():
+def test_votes_without_a_fault_cause_no_checkpoint_with_scarce_holders():
     simulation, _ = start_idle_network()
-    counts = count_sent_messages(simulation)
     admit_votes(simulation, [VOTER])
     simulation.scheduler.advance_time(60)
     assert not is_round_missing(simulation, SERVERS)
-    assert "LogVersionRequest" not in {kind.__name__ for kind in counts}
+    assert not list_checkpoints(simulation)
+
+
+def test_vote_that_is_admitted_before_its_last_receipts_causes_no_checkpoint():
+    simulation = start_servers_and_phones(14, 16)
+    holders = simulation.chain.epoch.layout.cells[0].holders
+
+    def lose_receipts(process, _, frame):
+        if process.index in holders[2:4]:
+            frame[:] = [message for message in frame if type(message) is not Receipts]
+
+    simulation.hooks.on_send.insert(0, lose_receipts)
+    admit_votes(simulation, [29])
+    simulation.scheduler.advance_time(60)
+    acceptor = simulation.nodes[holders[0]].process.peer._sequence.attempt.holder._acceptor
+    assert CellState(acceptor.state.log.entries).lacking_holders
+    assert not is_round_missing(simulation, range(14)) and not list_checkpoints(simulation)
+
+
+@pytest.mark.parametrize("is_round_final", [False, True])
+def test_reachable_holder_that_gets_no_fragment_reports_the_round(is_round_final, unrecorded_sums):
+    simulation, (_, _, holder) = start_idle_network()
+
+    def lose_fragments(_, destination, frame):
+        if destination == holder:
+            frame[:] = [message for message in frame if type(message) is not StoreFragments]
+
+    simulation.hooks.on_send.insert(0, lose_fragments)
+    admit_votes(simulation, [VOTER])
+    simulation.hooks.on_send.remove(lose_fragments)
+    if is_round_final:
+        run_round(simulation, range(VOTER))
+    simulation.scheduler.advance_time(5)
+    assert is_round_missing(simulation, [holder])
+
+    unrecorded_sums()
+    wait_for_shares(simulation, TIMEOUT_SECONDS)
+    assert not simulation.chain.get_ledger(1).batches and simulation.chain.get_ledger(1).sum
+
+
+@pytest.mark.parametrize(("peer_count", "holders_per_cell"), [(7, 96), (6, 3)])
+def test_fast_rounds_leave_no_round_missing(peer_count, holders_per_cell):
+    simulation = start_network(
+        peer_count, FIXED_RATES, holders_per_cell=holders_per_cell, retained_round_count=10
+    )
+    missing_count = 0
+    for _ in range(15):
+        run_round(simulation, range(peer_count))
+        for _ in range(4):
+            simulation.scheduler.advance_time(0.5)
+            rounds = [get_status(simulation, p).first_missing_round for p in range(peer_count)]
+            missing_count += any(rounds)
+    assert missing_count == 0
