@@ -38,8 +38,8 @@ COUNT_TASK, MERGE_TASK = Task(0, 0, 0), Task(1, 0, 0)
 EMPTY_CHECKSUM = compute_closed_set_checksum({})
 
 
-def start_voting(vote_interval_seconds=0.15, holders_per_cell=12):
-    """Return a round that lacks one vote in each cell, their voters, and the sent messages."""
+def start_voting(vote_interval_seconds=0.15, holders_per_cell=12, last_voter_count=1):
+    """Return a round that lacks some votes in each cell, their voters, and the sent messages."""
     members = [build_member(i, accepts_inbound=i < SERVER_COUNT) for i in range(PEER_COUNT)]
     simulation = start_network(members, FIXED_RATES, holders_per_cell=holders_per_cell)
     cells, messages = simulation.chain.epoch.layout.cells, []
@@ -49,7 +49,7 @@ def start_voting(vote_interval_seconds=0.15, holders_per_cell=12):
             (process.index, destination, message) for message in frame
         )
     )
-    last_voters = [max(cell.voters) for cell in cells]
+    last_voters = [cell.other_voters[i] for i in range(last_voter_count) for cell in cells]
     for peer in sorted(set(range(PEER_COUNT)) - set(last_voters), reverse=True):
         submit_votes(simulation, [peer])
         simulation.scheduler.advance_time(vote_interval_seconds)
@@ -172,6 +172,26 @@ def test_new_sender_needs_no_slice_that_its_consumers_have_counted():
     assert (
         0 < len({m.voter for _, _, m in requests if m.fragment_index == 0}) < len(cell.voters) / 3
     )
+    assert not list_whole_counts(messages)
+
+
+def test_standby_fetches_and_sends_what_a_silent_holder_has_not_within_round_trips():
+    """The standby has got no copies of the slices, and no peer suspects the holder yet."""
+    simulation, last_voters, messages = start_voting(last_voter_count=16)
+    holder, standby = list_executors(simulation, COUNT_TASK)[:2]
+    store = simulation.nodes[standby].process.peer._attempt.store.fragment_store
+    simulation.cut_off_peers([holder])
+    submit_votes(simulation, last_voters[2:])
+    simulation.scheduler.advance_time(2)
+    for vote in [vote for vote, indices in store.locations.items() if 0 in indices]:
+        store.discard_fragment(vote, 0)
+    messages.clear()
+    submit_votes(simulation, last_voters[:2])
+
+    assert len(simulation.wait_for_round(1, 90).counted) == PEER_COUNT
+
+    types = [type(message) for _, _, message in messages[: find_proposal_index(messages)]]
+    assert IncrementRequest in types and RestoreRequest in types
     assert not list_whole_counts(messages)
 
 

@@ -102,7 +102,6 @@ class Holder:
     def handle_fragments(self, sender: int, message: StoreFragments) -> None:
         self._store.add_fragments(message.fragments)
         self._reporter.add_fragments(message.fragments)
-        self._standby.handle_fragments()
         self._report_last_votes()
 
     def handle_receipt_request(self, sender: int, request: ReceiptRequest) -> None:

@@ -72,6 +72,7 @@ class SliceStandby:
         self._assignments: dict[int, _Assignment] | None = None  # by slice index, once needed
         self._absent = NO_PEERS
         self._activity_time = self._closed_time = self._streaming_time = math.inf
+        state.counts.set_listener(self._handle_fragments)
 
     def set_absent_peers(self, absent: PeerSet) -> None:
         previous, self._absent = self._absent, absent
@@ -96,19 +97,15 @@ class SliceStandby:
             self._assign_slices()
         self._find_gaps()
 
-    def handle_fragments(self) -> None:
-        """A last increment may be waiting for them."""
-        assignments = (self._assignments or {}).values() if self._is_closed else ()
-        if any(assignment.stream and assignment.gap_times for assignment in assignments):
-            self._clock.schedule_check(self._clock.now)
-
     def check_timeouts(self, is_ending: bool) -> None:
         if self._store.get_closed_set(self._cell.index) is not None:
             self._closed_time = min(self._closed_time, self._clock.now)
         # By then an executor that fell silent before the close is overdue.
         end_time = self._closed_time + 2 * self._detector.hedge_timeout_seconds
         is_late = self._clock.now > end_time
-        for slice_index, assignment in (self._assignments or {}).items():
+        # A standby's increments are copies, so they queue behind this peer's own.
+        assignments = (self._assignments or {}).items()
+        for slice_index, assignment in sorted(assignments, key=self._is_standby):
             if is_late and not (assignment.stream and assignment.gap_times):
                 continue
             if self.is_streaming:
@@ -125,6 +122,16 @@ class SliceStandby:
                     self._runner.start_counting(self._cell.index, slice_index)
         if self._is_closed and self._assignments:
             self._runner.handle_accepted_close(self._cell.index, self._admissions)
+
+    def _handle_fragments(self) -> None:
+        """Continue a stream once it has all slices."""
+        for slice_index, assignment in (self._assignments or {}).items():
+            votes = assignment.gap_times if assignment.stream else {}
+            if votes and all(self._store.has_fragment(*vote, slice_index) for vote in votes):
+                self._clock.schedule_check(self._clock.now)
+
+    def _is_standby(self, item: tuple[int, _Assignment]) -> bool:
+        return item[1].executor != self._index
 
     def _stream_slice(
         self, slice_index: int, assignment: _Assignment, stream: CountStream, is_ending: bool
@@ -145,7 +152,9 @@ class SliceStandby:
             return
         votes = itertools.islice(admissions.items(), stream.first_unsent_index, None)
         assignment.gap_times = self._update_gap_times(slice_index, assignment, votes)
-        if assignment.gap_times and not (
+        if stream.has_request:
+            self._pull_slices(slice_index, assignment, 0)
+        elif assignment.gap_times and not (
             is_standby and self._detector.probe_peer(assignment.executor, self._activity_time)
         ):
             self._pull_slices(slice_index, assignment, self._detector.hedge_timeout_seconds)

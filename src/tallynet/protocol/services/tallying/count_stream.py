@@ -15,7 +15,7 @@ See journal/decisions/streamed-counts.md.
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
+from typing import NamedTuple
 
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.environment import Environment
@@ -50,11 +50,11 @@ MAX_WATCHED_CONSUMER_COUNT = 3
 _Recipient = tuple[int, Edge]
 
 
-@dataclass
-class _Cursor:
+class _Cursor(NamedTuple):
     session: int
     vote_count: int  # of the log; the recipient has their count
     is_complete: bool = False  # whether those are the votes of the closed log
+    is_requested: bool = False  # whether the recipient has asked for the further ones
 
 
 def is_streamable(graph: TaskGraph) -> bool:
@@ -101,6 +101,11 @@ class CountStream:
         counts = (self._cursors[recipient].vote_count for recipient in self._recipients)
         return min(counts, default=self._cut)
 
+    @property
+    def has_request(self) -> bool:
+        """Whether a consumer lacks earlier increments, as it does if their sender is lost."""
+        return any(self._cursors[recipient].is_requested for recipient in self._recipients)
+
     def set_log(self, admissions: Admissions, is_closed: bool, is_ending: bool) -> None:
         """The closing entry need not be committed; see `TaskRunner.end_speculation`."""
         if self._is_closed:
@@ -132,8 +137,8 @@ class CountStream:
         for start, group in groups.items():
             if all(self._store.has_fragment(*v, self._task.part) for v in self._votes[start:stop]):
                 for recipient in group:
-                    cursor = self._cursors[recipient]
-                    cursor.vote_count, cursor.is_complete = stop, self._is_closed
+                    session = self._cursors[recipient].session
+                    self._cursors[recipient] = _Cursor(session, stop, self._is_closed)
                 steps = self._send_votes(group, self._votes[:stop], start, self._is_closed)
                 self._work.submit_steps(steps)
 
@@ -144,9 +149,13 @@ class CountStream:
         count = request.vote_count
         if count % MIN_VOTE_COUNT == 0 and count <= find_last_cut(len(self._votes)):
             is_known = _compute_checksum(self._votes[:count]) == request.checksum
-            cursor.vote_count = count if is_known else 0
-        elif self._is_closed:  # otherwise this log lags, and the next increment is requested again
-            cursor.vote_count = 0
+            count = count if is_known else 0
+        elif self._is_closed:
+            count = 0
+        else:  # this log lags, and its next increment causes another request
+            return
+        is_requested = self._is_closed or count < self._cut
+        self._cursors[sender, request.edge] = _Cursor(cursor.session, count, False, is_requested)
 
     def _estimate_bytes(self, start: int) -> int:
         return (len(self._votes) - start) * self._store.estimate_fragment_bytes()

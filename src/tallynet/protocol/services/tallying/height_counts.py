@@ -32,11 +32,16 @@ class HeightCounts:
         self._is_current = is_current
         self._counters: dict[tuple[int, int, int | None], SliceCounter] = {}
         self.tallies: dict[Task, Output] = {}  # the finished ones among those of the `Final`
+        self._on_fragments: Callable[[], None] = lambda: None
         fragments.set_listener(self._add_votes)
 
     @property
     def is_empty(self) -> bool:
         return not (self._counters or self.tallies)
+
+    def set_listener(self, on_fragments: Callable[[], None]) -> None:
+        """Call `on_fragments` after each addition of dispersed or restored ones."""
+        self._on_fragments = on_fragments
 
     def get_counter(
         self, cell: Cell, slice_index: int, recovered_checksum: int | None = None
@@ -66,7 +71,7 @@ class HeightCounts:
 
     def end_height(self, graph: TaskGraph, checksums: Sequence[int] | None) -> None:
         """`checksums` are those of the `Final`, by cell. Without one, no task has a consumer."""
-        self._is_current = False
+        self._is_current, self._on_fragments = False, lambda: None
         self._remove_listeners()
         self.tallies = {
             task: output
@@ -79,12 +84,14 @@ class HeightCounts:
     def close(self) -> None:
         """Also break the reference cycles, which frees the memory at once."""
         self._fragments.set_listener(lambda _: None)
+        self._on_fragments = lambda: None
         for counter in self._counters.values():
             counter.cancel_counting()
 
     def _add_votes(self, votes: list[VoteKey]) -> None:
         for counter in list(self._counters.values()):
             counter.add_votes(votes)
+        self._on_fragments()
 
     def _remove_listeners(self) -> None:
         for counter in self._counters.values():
