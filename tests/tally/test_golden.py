@@ -59,12 +59,13 @@ def test_label_format(name: str) -> None:
     assert codec.decode_labels(GOLDEN[name], 0, len(vector)).tolist() == vector.tolist()
 
 
-def test_changes_format() -> None:
+@pytest.mark.parametrize(("name", "mode"), [("changes", 2), ("ranked_changes", 3)])
+def test_changes_format(name: str, mode: int) -> None:
     """Only decoding is fixed, since versions of zlib may encode differently."""
     labels = VectorCodec(PROBE_COUNT, CLASS_COUNT, REFERENCE).decode_labels(
-        GOLDEN["changes"], 0, PROBE_COUNT
+        GOLDEN[name], 0, PROBE_COUNT
     )
-    assert (GOLDEN["changes"][0], labels.tolist()) == (2, VOTES[0].tolist())
+    assert (GOLDEN[name][0], labels.tolist()) == (mode, VOTES[0].tolist())
 
 
 @pytest.mark.parametrize("name", SLICE_CASES)

@@ -4,9 +4,11 @@ A payload is a mode byte and a body:
 
 - 0, packed: class + 1 for each probe, in `class_count.bit_length()` bits (packing.py).
 - 1, delta: the streams of delta.py. Slices use it, and labels that have no reference.
-- 2, changes: the body of changes.py. Labels that have a reference use it.
+- 2, changes: the body of changes.py. A range of labels that have a reference uses it, and so do all
+  such labels that formats 1 to 6 have stored.
+- 3, ranked changes, also of changes.py: the labels of all probes, if they have a reference.
 
-Mode 0 is used if it is at least as short as the other. Modes 1 and 2 need the same reference to
+Mode 0 is used if it is at least as short as the other. Modes 1 to 3 need the same reference to
 decode; no reference is equivalent to one in which every label is ABSTAIN.
 """
 
@@ -17,7 +19,12 @@ from itertools import pairwise
 
 import numpy as np
 
-from tallynet.tally.changes import decode_changes, encode_changes
+from tallynet.tally.changes import (
+    decode_changes,
+    decode_ranked_changes,
+    encode_changes,
+    encode_ranked_changes,
+)
 from tallynet.tally.delta import decode_delta, encode_delta
 from tallynet.tally.delta_counting import SliceBuffer
 from tallynet.tally.histogram import Tally
@@ -46,6 +53,7 @@ class _Mode(IntEnum):
     PACKED = 0
     DELTA = 1
     CHANGES = 2
+    RANKED_CHANGES = 3
 
 
 class VectorCodec:
@@ -129,14 +137,20 @@ class VectorCodec:
     def encode_labels(self, labels: Vector, start: int = 0) -> bytes:
         """Return the payload of the probes `start` to `start` + `len(labels)` - 1."""
         reference = self.get_reference_labels(start, start + len(labels))
-        mode = _Mode.DELTA if self.reference is None else _Mode.CHANGES
+        mode = _Mode.RANKED_CHANGES if len(labels) == self.probe_count else _Mode.CHANGES
+        mode = _Mode.DELTA if self.reference is None else mode
         return self._encode_parts(labels, reference, 1, mode)[0]
 
     def decode_labels(self, payload: bytes, start: int, stop: int) -> Vector:
         """Invert `encode_labels`."""
         reference = self.get_reference_labels(start, stop)
-        if self.reference is None or self._is_packed(payload, stop - start, _Mode.CHANGES):
+        mode = (
+            _Mode.RANKED_CHANGES if payload[:1] == bytes([_Mode.RANKED_CHANGES]) else _Mode.CHANGES
+        )
+        if self.reference is None or self._is_packed(payload, stop - start, mode):
             return self._decode_parts([payload], reference)
+        if mode is _Mode.RANKED_CHANGES:
+            return decode_ranked_changes(payload[1:], reference, self.ranking)
         return decode_changes(payload[1:], reference, self.class_count)
 
     def _encode_parts(
@@ -149,6 +163,8 @@ class VectorCodec:
         if mode is _Mode.DELTA:
             order = self._sort_probes(labels, part_count)
             bodies = encode_delta(vector, labels, order, np.array(boundaries), self.ranking)
+        elif mode is _Mode.RANKED_CHANGES:
+            bodies = [encode_ranked_changes(vector, labels, self.ranking)]
         else:
             bodies = [encode_changes(vector, labels, self.class_count)]
         mode_byte = bytes([mode])
