@@ -145,6 +145,7 @@ class Driver(PeerDriver):
 
     async def flush_writes(self) -> None:
         """Commit the rows whose fsync was postponed, unless the disk fails or takes too long."""
+        self.complete_step()
         if self.stopped.done() or self.storage_error is not None:
             return
         synced = self._loop.create_future()
