@@ -131,6 +131,9 @@ class FaultInjector:
             peers = self._select_local(await self._find_role(fault.action.removeprefix("kill_")))
         elif fault.action == "kill_cell":
             peers = await self._select_cell_peers()
+        elif fault.leader_count:
+            peers = list(dict.fromkeys([*await self._find_leaders(fault), *fault.peers]))
+            peers = self._select_local(peers[: len(fault.peers)])
         else:
             peers = self._select_local(fault.peers)
         is_skipped = self._finishing.is_set() or not peers
@@ -326,6 +329,16 @@ class FaultInjector:
                     return [peer]
             await self._sleep_unless_finishing(0.5)
         return []
+
+    async def _find_leaders(self, fault: Fault) -> list[int]:
+        """Return the proposer, and the leaders of the cells of the first peers that are asked."""
+        sources = self._list_listening_peers()[: 4 * fault.leader_count]
+        statuses = await asyncio.gather(*map(self._read_status, sources))
+        proposers, leaders = (
+            [*dict.fromkeys(status[role] for status in statuses if status.get(role) is not None)]
+            for role in ("proposer", "cell_leader")
+        )
+        return proposers[:1] + leaders[: fault.leader_count]
 
     async def _select_cell_peers(self) -> list[int]:
         sources = self._list_listening_peers()

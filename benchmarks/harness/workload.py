@@ -60,6 +60,8 @@ class Fault:
     trigger: Literal["start", "half_acknowledged", "all_acknowledged"] = "start"
     offset_seconds: float = 0.0
     duration_seconds: float | None = None
+    # The first of `peers` are exchanged for the present proposer and so many cell leaders.
+    leader_count: int = 0
 
 
 @dataclass(frozen=True)

@@ -12,6 +12,7 @@ from benchmarks.harness.workload import (
     Workload,
     compute_acceptor_quorum,
     compute_quorum,
+    draw_outbound_only,
     generate_mobile_links,
     get_own_cohort,
     shuffle_peers,
@@ -327,3 +328,29 @@ def build_proposer_killed(peer_count: int, seed: int) -> Workload:
 def build_cell_leader_killed(peer_count: int, seed: int) -> Workload:
     """The same for two cell leaders."""
     return _kill_role(peer_count, seed, "kill_cell_leader")
+
+
+def build_leaders_lost(
+    peer_count: int, seed: int, is_silent: bool = False, outbound_only_share: float = 0.6
+) -> Workload:
+    """A quarter of the servers, with the proposer and three cell leaders, fail in a burst of votes.
+
+    In round 3 half of the votes are acknowledged by then, and in round 5 all. Round 4 starts
+    once they have returned, and has no fault.
+    """
+    outbound_only = draw_outbound_only(peer_count, seed, outbound_only_share)
+    servers = [peer for peer in shuffle_peers(peer_count, seed) if not outbound_only[peer]]
+    action, count = "partition" if is_silent else "kill", len(servers) // 4
+    faults = [
+        Fault(number, action, peers, trigger, duration_seconds=RECOVERY_SECONDS, leader_count=3)
+        for number, trigger, peers in ((3, HALF, servers[:count]), (5, ALL, servers[::-1][:count]))
+    ]
+    return replace(
+        calm.build_keyboard(peer_count, seed),
+        round_count=5,
+        outbound_only=outbound_only,
+        faults=faults,
+        generate_submit_times=lambda number: np.full(
+            peer_count, 2 * RECOVERY_SECONDS * (number == 4)
+        ),
+    )

@@ -1,4 +1,4 @@
-# hang-221: a proposer in a crash loop stalls a round (open)
+# hang-221: a proposer in a crash loop stalls a round
 
 ## Found
 
@@ -25,9 +25,13 @@ the same as before. The figures below are simulated. None of the code was kept.
    A needed server cost at most 3 s more. But among 3 servers at 64 kbit/s, one that started with an empty disk every 10 to 20 s caused 9 or 10 aborts
    instead of 2 or 3. The round took 952 s or over 1,000 s, instead of 272 to 420 s.
 
-The third is the one to continue. Its aborts were not traced. Perhaps a stable proposer aborts for each new disk
+The aborts of the third were not traced. Perhaps a stable proposer aborts for each new disk
 ([hang-182](hang-182-crash-loop-with-an-empty-disk.md)), which a restarting one has no time for.
+
+## Fix
+
+[Stable leaders](../decisions/stable-leaders.md): the backup is elected, and the new process learns that from its pre-vote. No peer counts restarts.
 
 ## Test
 
-`test_proposer_in_a_crash_loop_loses_its_role` in `tests/simulation/test_crash_loops.py` is expected to fail.
+`test_proposer_in_a_crash_loop_loses_its_role` in `tests/simulation/test_crash_loops.py` failed before the fix. `tests/simulation/test_elections.py` has single restarts of both roles.

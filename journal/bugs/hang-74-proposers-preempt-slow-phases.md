@@ -33,7 +33,7 @@ so the consensus rules and the messages are the same.
 
 An extension by twice the measured phase failed in all of 6 runs with 12 proposers, since that time was mostly zero. Nothing was run on real processes.
 
-## Left
+## Left by the second fix
 
 30 proposers still need minutes. With the first fix, the slowest of its 15 runs rose from 360 to 550 s, with 5 aborts. A proposer that can reach no quorum still preempts one that can. A poll
 without a ballot would end that, but changes the relay's protocol, and was not tried. Seed 1000071 runs differently since other
@@ -53,6 +53,11 @@ The case with 30 proposers still failed. Of three runs of the seed's round, two 
 If the winner fails, the next ballot starts up to 45 s later. The second fix adds up to 45 s for each competitor whose ballot
 is promised during the backoff.
 
+## Third fix
+
+A [pre-vote](../decisions/stable-leaders.md) lets one candidate at a time run its phases, and replaces the second fix. The first remains, for competitors that share no elector.
+Seed 1504205 runs differently now, so it is not shown that its stall has ended.
+
 ## Test
 
-`tests/simulation/test_duels.py`. Its case with 30 proposers is expected to fail.
+`tests/simulation/test_duels.py`. Its case with 30 proposers failed before the third fix.

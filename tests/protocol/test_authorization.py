@@ -51,6 +51,7 @@ TYPES_BY_ROLES = [
     (
         SERVERS,
         "HeartbeatReply AttendanceReply CloseRequest RouteRefused"
+        " PreVoteRequest PreVoteReply LeaderNotice LeaderTransfer"
         " InputLost RelayRequest RelayChunk RelayReply"
         " RemovalReply FragmentsReply TaskRequest IncrementRequest"
         " StoreBlob BlobReceipt BlobRequest BlobReply RecoveryNotice"

@@ -80,9 +80,6 @@ def test_round_outlasts_a_long_recovery(server_count, server, uptime_seconds):
     check_round_is_decided(simulation, phones, server, uptime_seconds, 600)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="hang-221: each restart regains the role"
-)
 def test_proposer_in_a_crash_loop_loses_its_role():
     simulation = start_slow_network([build_member(i, 32) for i in range(7)], uplink_kbps=32)
     proposer = get_status(simulation, 0).proposer

@@ -30,7 +30,7 @@ def run_contested_round(monkeypatch, proposer_count, seed):
     delay_acceptors(monkeypatch)
     for process in simulation.list_processes()[:proposer_count]:
         proposer = process.peer._attempt._proposer
-        proposer._requests.should_lead = lambda candidates: True
+        proposer.election._requests.should_lead = lambda candidates: True
         proposer.supervisor._enter_phase(Phase.VOTING)
     submit_votes(simulation, simulation.nodes)
     simulation.wait_for_round(1, 16 * PHASE_SECONDS)
@@ -46,7 +46,6 @@ def test_one_of_many_proposers_finishes_both_phases(monkeypatch):
         run_contested_round(monkeypatch, 12, seed)
 
 
-@pytest.mark.xfail(strict=True, reason="hang-74: a ballot delays no competitor before its promises")
 def test_one_of_thirty_proposers_finishes_both_phases(monkeypatch):
     for seed in range(5):
         run_contested_round(monkeypatch, 30, seed)

@@ -4,7 +4,7 @@ import pytest
 
 from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.marks import Mark
-from tallynet.protocol.messages.dispersal import AdmitRequest, Receipts, StoreFragments
+from tallynet.protocol.messages.dispersal import Receipts, StoreFragments
 from tallynet.protocol.messages.history import Decided
 from tallynet.protocol.messages.links import Ping
 from tallynet.protocol.messages.monitoring import Heartbeat
@@ -16,6 +16,7 @@ from tests.simulation.support import (
     TIMEOUT_SECONDS,
     admit_votes,
     count_sent_messages,
+    get_status,
     list_running_peers,
     run_round,
     start_network,
@@ -160,7 +161,7 @@ def test_restarted_peer_is_ready_before_a_silent_peer_times_out():
 
 
 @pytest.mark.parametrize("outage_seconds", [11, 13])
-def test_waiting_voter_follows_a_leader_that_returns(outage_seconds):
+def test_waiting_voter_keeps_its_leader_if_an_earlier_one_returns(outage_seconds):
     simulation = start_second_round()
     epoch = simulation.chain.epoch
     leader = epoch.layout.get_cell(LAST_VOTER).get_first_leader(epoch.height)
@@ -169,15 +170,16 @@ def test_waiting_voter_follows_a_leader_that_returns(outage_seconds):
     simulation.network.lost_types = {Receipts}  # the vote stays pending, and its pings back off
     submit_votes(simulation, [LAST_VOTER])
     simulation.scheduler.advance_time(outage_seconds)
-    senders = []
-    simulation.hooks.on_send.append(
-        lambda process, destination, frame: senders.extend(
-            process.index for m in frame if type(m) is AdmitRequest and destination == leader
-        )
-    )
+    successor = get_status(simulation, LAST_VOTER).cell_leader
     simulation.start_peers([leader])
 
-    simulation.wait_until(lambda: LAST_VOTER in senders, 1.5, "the request to the leader")
+    simulation.wait_until(
+        lambda: get_status(simulation, leader).cell_leader == successor, 1.5, "the redirection"
+    )
+    assert get_status(simulation, LAST_VOTER).cell_leader == successor != leader
+    assert simulation.nodes[successor].process.peer._attempt.cell_leader.is_leading
+    simulation.network.lost_types = set()
+    assert LAST_VOTER in simulation.wait_for_round(2, TIMEOUT_SECONDS).counted
 
 
 def test_fragments_are_sent_again_on_connections_that_fail_at_their_first_use():

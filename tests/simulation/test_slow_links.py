@@ -73,7 +73,7 @@ def test_one_of_two_duelling_proposers_finishes(peer_count, seed):
     )
     simulation.wait_for_round(1, 120)  # about four transfers
 
-    marks = (Mark.PROPOSER_PREEMPTED, Mark.BALLOT_DEFERRED)
+    marks = (Mark.PROPOSER_PREEMPTED, Mark.PRE_VOTE_REFUSED)
     assert any(count_marks(simulation, mark) for mark in marks)
 
 

@@ -8,6 +8,7 @@ from tallynet.consensus.quorum import AcceptorStatus
 from tallynet.protocol.chain.released_votes import ReleasedVotes
 from tallynet.protocol.coordination.cell_routing import CellRouting
 from tallynet.protocol.coordination.decision_path import DecisionPath
+from tallynet.protocol.coordination.election_routing import ElectionRouting
 from tallynet.protocol.coordination.freshness_requester import FreshnessRequester
 from tallynet.protocol.coordination.handover_reporter import HandoverReporter
 from tallynet.protocol.coordination.margin_check import MarginCheck
@@ -36,6 +37,12 @@ from tallynet.protocol.messages.dispersal import (
     UploadBase,
     UploadRequest,
 )
+from tallynet.protocol.messages.election import (
+    LeaderNotice,
+    LeaderTransfer,
+    PreVoteReply,
+    PreVoteRequest,
+)
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUpload
 from tallynet.protocol.messages.history import (
     ConfirmationReply,
@@ -59,6 +66,7 @@ from tallynet.protocol.records.decision import BOOTSTRAP_HEIGHT
 from tallynet.protocol.records.handover import HandoverEvidence
 from tallynet.protocol.replication.acceptors import CELL_LOG, DurableAcceptor, FleetAcceptor
 from tallynet.protocol.replication.ballots import Ballots
+from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.holder.leader_reminder import LeaderReminder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
@@ -165,7 +173,7 @@ class Attempt:
         self._reminder = LeaderReminder(environment, detector, epoch, cell, cell_acceptor)
         self._router = router = Router(environment, detector, epoch)
         self._report_forwarder = ReportForwarder(
-            environment, detector, epoch, router, self.relay.has_proposal
+            environment, detector, epoch, router, self._is_proposal_timely
         )
         self.change_forwarder = ChangeForwarder(
             environment,
@@ -173,28 +181,36 @@ class Attempt:
             height,
             lambda level: router.iterate_candidates(level, cell.index),
         )
-        self.cell_leader = CellLeader(
+        is_fresh = freshness.get_acceptor_status(height) is AcceptorStatus.FRESH
+        cell_election = Election(
+            environment, detector, epoch, cell, is_fresh, lambda: self.cell_leader
+        )
+        election = Election(environment, detector, epoch, None, is_fresh, lambda: self._proposer)
+        self.elections = ElectionRouting(services, {cell.index: cell_election, None: election})
+        self.cell_leader: CellLeader = CellLeader(
             environment,
             detector,
             random,
             cell,
             store,
             cell_acceptor,
+            cell_election,
             router,
             leases,
-            self.relay.has_proposal,
+            self._is_proposal_timely,
             lambda: self._proposer.supervisor.quorum_time,
             PhoneAdmissionReporter(environment, detector, height, history.keyring),
             is_restarted=freshness.get_acceptor_status(BOOTSTRAP_HEIGHT + 1)
             is not AcceptorStatus.FRESH,
         )
-        self._proposer = Proposer(
+        self._proposer: Proposer = Proposer(
             environment,
             detector,
             disk,
             random,
             height_state,
             self.fleet_acceptor,
+            election,
             self.relay,
             router,
             history,
@@ -277,6 +293,10 @@ class Attempt:
             CellRequest: self.holder.handle_request,
             CellReply: self.cell_leader.handle_log_reply,
             CellClosed: self.holder.handle_closed,
+            PreVoteRequest: self.elections.handle_request,
+            PreVoteReply: self.elections.handle_reply,
+            LeaderNotice: self.elections.handle_notice,
+            LeaderTransfer: self.elections.handle_transfer,
             CellReport: report_routing.route_report,
             CloseRequest: report_routing.route_close_request,
             InputLost: report_routing.route_loss,
@@ -351,6 +371,7 @@ class Attempt:
         self._disperser.check_timeouts()
         self.holder.check_timeouts()
         self.decision_path.probe_successors()
+        self.elections.check_timeouts()
         self.cell_leader.check_timeouts()
         self._report_forwarder.check_timeouts()
         self._services.forwarder.check_timeouts(self._router, self.cell.index)
@@ -362,6 +383,9 @@ class Attempt:
                 self._services.heartbeats.is_degraded or not self.is_ready
             )
         self._warm_up.check_timeouts(self.is_ready, self._cell_routing.absent)
+
+    def _is_proposal_timely(self) -> bool:
+        return self.decision_path.is_proposal_timely()
 
     def _build_evidence(self) -> HandoverEvidence:
         return self._handover.build_evidence()

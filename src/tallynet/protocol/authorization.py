@@ -20,6 +20,7 @@ from tallynet.protocol.messages import (
     blobs,
     cell_log,
     dispersal,
+    election,
     gateway,
     history,
     links,
@@ -299,6 +300,11 @@ RULES: dict[type[Message], Callable[[Sender, Any], bool]] = {
     gateway.PhoneAdmissions: Sender.is_server,
     gateway.SignatureRequest: Sender.is_server,
     gateway.SignatureReply: Sender.is_server,
+    # The choice of a leader.
+    election.PreVoteRequest: Sender.is_server,
+    election.PreVoteReply: Sender.is_server,
+    election.LeaderNotice: Sender.is_server,
+    election.LeaderTransfer: Sender.is_server,
     # Between the cells and the proposer.
     reports.CellReport: Sender.is_server_or_reporting_voter,
     reports.CloseRequest: Sender.is_server,

@@ -5,11 +5,13 @@ Requests are idempotent polls. The driver collects the effects after each, and r
 demand for what the peer is fetching for it.
 """
 
+import itertools
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from tallynet.consensus.messages import NO_BALLOT
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.authorization import Authorizer
 from tallynet.protocol.chain.conflicts import ChainConflicts
@@ -25,6 +27,7 @@ from tallynet.protocol.environment.clock import PeerClock
 from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Identity
+from tallynet.protocol.environment.incumbents import Incumbents
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.genesis import Removal
 from tallynet.protocol.interface import (
@@ -62,6 +65,7 @@ class ClientRequests:
     _clock: PeerClock
     _disk: Disk
     _outbox: Outbox
+    _incumbents: Incumbents
     _history: History
     _detector: FailureDetector
     _conflicts: ChainConflicts
@@ -102,7 +106,11 @@ class ClientRequests:
     def get_status(self) -> Status:
         epoch, attempt = self._history.epoch, self._get_attempt()
         cell, voter = (attempt.cell, attempt.voter) if attempt else (None, None)
-        leaders = cell.iterate_leaders(epoch.height) if cell else ()
+        leaders = self._incumbents.iterate_leaders(cell, epoch.height) if cell else ()
+        proposers = self._incumbents.iterate_proposers(epoch.layout, epoch.height)
+        if attempt and self._incumbents.get_ballot(epoch.height, None) == NO_BALLOT:
+            promised = attempt.fleet_acceptor.state.promised  # most peers get no `LeaderNotice`
+            proposers = itertools.chain([] if promised == NO_BALLOT else [promised.peer], proposers)
         cause, progress = self._diagnose_round()
         status = Status(
             peer=self._identity.index,
@@ -115,7 +123,7 @@ class ClientRequests:
             always_on_count=len(epoch.registry.acceptors),
             decision_quorum=epoch.registry.compute_decision_quorum(self._identity.settings),
             target_vote_count=epoch.registry.compute_target(self._identity.settings),
-            proposer=self._detector.find_unsuspected(epoch.layout.iterate_proposers(epoch.height)),
+            proposer=self._detector.find_unsuspected(proposers),
             cell=cell.index if cell else None,
             cell_leader=self._detector.find_unsuspected(leaders),
             slice_count=epoch.layout.slice_count,

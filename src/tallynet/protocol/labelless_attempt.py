@@ -8,6 +8,7 @@ codec with an `Abort`. See journal/decisions/codec-reset.md.
 from tallynet.consensus.peer_set import PeerSet
 from tallynet.protocol.attempt import Attempt
 from tallynet.protocol.dispatcher import Handlers
+from tallynet.protocol.messages.election import LeaderNotice, PreVoteReply, PreVoteRequest
 from tallynet.protocol.messages.history import (
     ConfirmationReply,
     ConfirmationRequest,
@@ -18,6 +19,9 @@ from tallynet.protocol.records.handover import HandoverEvidence
 
 _HANDLED_TYPES = (
     FreshnessRequest,
+    PreVoteRequest,
+    PreVoteReply,
+    LeaderNotice,
     RelayRequest,
     RelayChunk,
     RelayReply,
@@ -41,6 +45,7 @@ class LabellessAttempt(Attempt):
     def check_timeouts(self) -> None:
         self._requester.send_request()
         self._services.forwarder.check_timeouts(self._router, self.cell.index)
+        self.elections.check_timeouts()
         self._proposer.check_timeouts()
         self.relay.check_timeouts()
         if self._needs_confirmations:

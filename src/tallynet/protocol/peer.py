@@ -291,6 +291,7 @@ class Peer:
             self._clock,
             self._disk,
             self._outbox,
+            environment.incumbents,
             self._history,
             self._detector,
             self._conflicts,
@@ -411,6 +412,13 @@ class Peer:
         """Apply the `postponed_decision`."""
         self._clock.advance_time(now)
         self._sequence.complete_step()
+
+    def resign_roles(self, now: float) -> bool:
+        """Hand over the leader's and the proposer's role. Repeat the call while it returns True."""
+        self._clock.advance_time(now)
+        self._sequence.complete_step()
+        attempt = self._sequence.attempt
+        return attempt is not None and attempt.elections.resign_roles()
 
     def submit_recovery(self, plan: RecoveryPlan, now: float) -> str:
         """Return what keeps the verified order from taking effect at this height, if anything."""

@@ -45,6 +45,9 @@ from tallynet.voter_protocol.keys import derive_signing_key
 if TYPE_CHECKING:
     from prometheus_client import Histogram
 
+# A successor needs three round trips. If all servers stop together, none follows.
+HANDOVER_TIMEOUT_SECONDS = 1.0
+HANDOVER_POLL_SECONDS = 0.02
 WRITE_RETRY_SECONDS = 1.0
 FILE_CHECK_INTERVAL_SECONDS = 10.0  # for an idle peer; each commit and status checks the files too
 # The roles of an ended attempt are reference cycles of few objects that hold large arrays, so the
@@ -142,6 +145,15 @@ class Driver(PeerDriver):
         self._archive_cleaner.close()
         if self._timer is not None:
             self._timer.cancel()
+
+    async def resign_roles(self) -> None:
+        """Wait until other servers have taken this one's roles, but only briefly."""
+        deadline = time.monotonic() + HANDOVER_TIMEOUT_SECONDS
+        while not self.stopped.done() and (now := time.monotonic()) < deadline:
+            if not self.peer.resign_roles(now):
+                return
+            self.schedule_flush()
+            await asyncio.sleep(HANDOVER_POLL_SECONDS)
 
     async def flush_writes(self) -> None:
         """Commit the rows whose fsync was postponed, unless the disk fails or takes too long."""

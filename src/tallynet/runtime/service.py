@@ -127,6 +127,7 @@ async def _serve_storage(
         resources.callback(driver.stop)
         resources.push_async_callback(driver.flush_writes)
         await driver.start()
+        resources.push_async_callback(driver.resign_roles)
         if directory.gateway is not None:
             # aiohttp takes memory that the other peers of a machine must not pay for.
             from tallynet.runtime.gateway.service import serve_gateway

@@ -8,6 +8,7 @@ from tallynet.protocol.placement.layout import Cell
 from tallynet.protocol.roles.holder.holder import Holder
 from tallynet.protocol.roles.leader.cell_leader import CellLeader
 from tallynet.protocol.services.dispersal.disperser import Disperser
+from tallynet.protocol.services.routing.chunked_request import compute_chunk_wait
 from tallynet.protocol.services.routing.relay import Relay
 from tallynet.protocol.services.tallying.task_runner import TaskRunner
 
@@ -55,6 +56,18 @@ class DecisionPath:
     def send_decided(self, peer: int) -> None:
         assert self._decided is not None
         self._outbox.send_message(peer, self._decided)
+
+    def is_proposal_timely(self) -> bool:
+        """Return whether a proposal is spreading. A probe of its sender would wait behind it."""
+        if not self._relay.has_proposal():
+            return False
+        timeout = self._detector.hedge_timeout_seconds
+        if compute_chunk_wait(timeout, self._relay.tail_count):
+            return True  # it is too costly to repeat for less than a suspicion
+        remaining_seconds = timeout - self._relay.delivery_seconds
+        if remaining_seconds > 0 and self._cell_leader.is_leading:
+            self._clock.schedule_check(self._clock.now + max(remaining_seconds, timeout / 4))
+        return remaining_seconds > 0
 
     def probe_successors(self) -> None:
         """Find the silent peers on the way of the tally and the labels before those are sent."""

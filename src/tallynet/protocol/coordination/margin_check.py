@@ -36,7 +36,7 @@ class MarginCheck:
         """Return whether an acknowledged vote of a released cell may be in no stored sum."""
         if not (self._epoch.ledger.released and self._epoch.is_server(self._index)):
             return False
-        proposers = self._epoch.layout.iterate_proposers(self._epoch.height)
+        proposers = self._proposer.election.iterate_candidates()
         return (
             self._epoch.ledger.has_recovered_batch
             or any(vote.log_ballot for vote in self._inventory.get_inventory())

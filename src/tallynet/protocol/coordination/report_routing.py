@@ -66,6 +66,7 @@ class ReportRouting:
     def route_loss(self, sender: int, message: InputLost) -> None:
         self._router.check_address(message.level, PeerSet.from_indices([message.cell_index]))
         if message.level == self._router.top_level:
+            self._proposer.election.redirect_peer(sender)
             self._proposer.supervisor.losses.add_report(message)
         elif not self._is_intermittent:  # no server takes its word for a loss
             self._report_forwarder.handle_loss(message)
@@ -86,6 +87,7 @@ class ReportRouting:
             self._report_forwarder.handle_refusal(refusal)
 
     def handle_attendance_request(self, sender: int, request: AttendanceRequest) -> None:
+        self._proposer.election.redirect_peer(sender)
         view = self._proposer.supervisor
         unreachable = (
             view.unreachable if view.is_voting else self._heartbeats.find_unreachable_peers()

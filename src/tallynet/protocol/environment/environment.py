@@ -1,8 +1,9 @@
-"""What every component of a peer is given. None of it can be changed by a component."""
+"""What every component of a peer is given."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tallynet.protocol.environment.clock import Clock
+from tallynet.protocol.environment.incumbents import Incumbents
 from tallynet.protocol.environment.outbox import Outbox
 from tallynet.protocol.environment.timing import Timing
 from tallynet.protocol.genesis import Member, Settings
@@ -22,3 +23,4 @@ class Environment:
     identity: Identity
     clock: Clock
     outbox: Outbox
+    incumbents: Incumbents = field(default_factory=Incumbents)

@@ -29,6 +29,8 @@ class Mark(enum.Enum):
     FRAGMENT_SENT_AGAIN = enum.auto()
     FRAGMENT_REDIRECTED = enum.auto()
     BACKUP_LEADS = enum.auto()
+    LEADER_ELECTED = enum.auto()
+    PRE_VOTE_REFUSED = enum.auto()
     WRITE_STALLED = enum.auto()
     CELL_LEADER_PREEMPTED = enum.auto()
     CELL_LOG_ADOPTED = enum.auto()

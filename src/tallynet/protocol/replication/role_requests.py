@@ -16,6 +16,7 @@ class RoleRequests:
         self._timing = environment.identity.timing
         self._detector = detector
         self.is_first_reachable = False
+        self._check_time = -math.inf  # when that was last determined
         self._last_time, self._duration = -math.inf, 0.0  # of the current series of requests
 
     def add_request(self, candidates: Iterable[int]) -> None:
@@ -23,13 +24,9 @@ class RoleRequests:
         # The clock of the sender can be slower, so a series outlasts a longer gap than a role does.
         if self._clock.now >= self._last_time + 2 * self._timing.max_request_gap_seconds:
             self._duration = 0.0
-        else:
-            gap = min(self._clock.now - self._last_time, self._timing.max_retry_delay_seconds)
-            if self.is_first_reachable:  # these requests say nothing about a predecessor
-                duration = min(self._duration, self._timing.takeover_delay_seconds)
-                self._duration = max(0.0, duration - gap)
-            else:
-                self._duration += gap
+        elif not self.is_first_reachable:  # otherwise they say nothing about a predecessor
+            gap = self._clock.now - self._last_time
+            self._duration += min(gap, self._timing.max_retry_delay_seconds)
         self._last_time = self._clock.now
         if not self.is_first_reachable:
             self._detector.ping_predecessors(candidates)
@@ -39,6 +36,11 @@ class RoleRequests:
 
         In the second case it reaches a predecessor that they do not. Two leaders cost time only.
         """
+        now = self._clock.now
+        if self.is_first_reachable:  # a brief suspicion must not restart the delay
+            duration = min(self._duration, self._timing.takeover_delay_seconds)
+            self._duration = max(0.0, duration - (now - self._check_time))
+        self._check_time = now
         self.is_first_reachable = self._detector.select_peer(candidates) == self._index
         if self.is_first_reachable:
             return True

@@ -27,6 +27,7 @@ class LeaderReminder:
     ) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
+        self._incumbents = environment.incumbents
         self._timing = environment.identity.timing
         self._height = epoch.height
         self._cell = cell
@@ -47,7 +48,7 @@ class LeaderReminder:
         if not self._clock.check_deadline(self._start_time):
             return
         self._clock.schedule_tick()
-        leaders = self._cell.iterate_leaders(self._height)
+        leaders = self._incumbents.iterate_leaders(self._cell, self._height)
         delay = self._timing.max_retry_delay_seconds
         if (leader := self._request.select_recipient(leaders, first_delay=delay)) is not None:
             self._outbox.send_message(leader, AdmitRequest(self._height, vote_id=None))

@@ -1,7 +1,7 @@
 """The cell leader admits the votes of its cell, and reports the cell's state to the proposer.
 
 Any acceptor of the cell can lead. The role starts when a peer is addressed as the leader, or for
-the first candidate at warm-up, and lasts while no earlier candidate is reachable.
+the first candidate at warm-up; replication/election.py decides who has it.
 """
 
 import math
@@ -26,6 +26,7 @@ from tallynet.protocol.messages.dispersal import (
     SlotFree,
     UploadRequest,
 )
+from tallynet.protocol.messages.election import Priority
 from tallynet.protocol.messages.gateway import PhoneAdmitRequest, PhoneUploadRequest
 from tallynet.protocol.messages.reports import (
     CellReport,
@@ -43,7 +44,7 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.records.uplinks import Uplinks
 from tallynet.protocol.replication.acceptors import DurableAcceptor
-from tallynet.protocol.replication.role_requests import RoleRequests
+from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.leader.cell_replicator import CellReplicator
 from tallynet.protocol.roles.leader.closing_policy import ClosingPolicy
 from tallynet.protocol.roles.leader.dispersal_tracker import DispersalTracker
@@ -67,6 +68,7 @@ class CellLeader:
         cell: Cell,
         store: VoteStore,
         acceptor: DurableAcceptor,
+        election: Election,
         router: Router,
         leases: VoterLeases,
         has_proposal: Callable[[], bool],
@@ -91,14 +93,19 @@ class CellLeader:
         self._is_first_candidate = cell.get_first_leader(epoch.height) == self._index
         self._tracker = DispersalTracker(environment, detector, epoch.height, cell)
         self._log = CellReplicator(
-            environment, detector, random, epoch.height, cell, acceptor, self._handle_commit
+            environment,
+            detector,
+            random,
+            epoch.height,
+            cell,
+            acceptor,
+            election,
+            self._handle_commit,
         )
         self._presence = VoterPresence(environment, detector, epoch, cell, leases, is_restarted)
         self._late_voters = LateVoterNotifier(environment, detector, epoch, cell)
-        self._predecessors = PredecessorWatch(
-            environment, detector, cell.iterate_leaders(epoch.height)
-        )
-        self._requests = RoleRequests(environment, detector)
+        self._predecessors = PredecessorWatch(environment, detector)
+        self._election = election
         self._closing = ClosingPolicy(environment, self._tracker, self._presence)
         self._progress = ProgressAnnouncer(environment, detector, cell)
         self._reports = ReportSender(
@@ -108,8 +115,8 @@ class CellLeader:
         self._claims: dict[int, VoteId] = {}  # by voter: the vectors that wait for `SlotFree`
         self._voting_time = math.inf  # when this peer first learned of a vote
         self.is_leading = False
+        self._takeover_time = -math.inf
         self._batch_time = -math.inf  # of the last request for receipts, or when one became useful
-        self._leader_wait = (0, math.inf)  # of a standby: the votes it has, and since when
         self._redirection_time = -math.inf  # the earliest for a request of missing fragments
 
     @property
@@ -130,6 +137,16 @@ class CellLeader:
         voters = self._tracker.uncommitted
         return [voter for voter in voters if voter not in self._detector.suspected]
 
+    def get_priority(self) -> Priority:
+        return Priority.POLLING if self._log.is_preparing else Priority.NONE
+
+    def list_followers(self) -> PeerSet:
+        return self._presence.acceptors - self._detector.suspected
+
+    def handle_rival_exit(self) -> None:
+        self._reports.last_report = None
+        self._presence.expire_views()
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
         if self._is_first_candidate:
@@ -137,7 +154,7 @@ class CellLeader:
 
     def handle_admit_request(self, sender: int, request: AdmitRequest) -> None:
         if request.vote_id is None:
-            self._take_role()
+            self._take_role(sender)
             # The view that `quorum_time` corrects would cause the same request again.
             if request.quorum_time is None:
                 self._progress.send_progress(sender)
@@ -156,7 +173,7 @@ class CellLeader:
         self._presence.handle_announcement(sender, request)
         if request.uplink_kbps:
             self._uplinks[sender] = request.uplink_kbps
-        self._take_role()
+        self._take_role(sender)
         admissions, is_closed = self._get_committed()
         if is_closed or sender in admissions:
             self._send_admission(sender, admissions.get(sender))
@@ -173,7 +190,7 @@ class CellLeader:
             raise RemoteProtocolError(f"voter {voter} or delegate {delegate} is of another cell")
         if voter in self._epoch.registry.acceptors or voter in self._epoch.ledger.voters:
             raise RemoteProtocolError(f"voter {voter} is no phone, or is already listed")
-        self._take_role()
+        self._take_role(gateway)
         self._phones.add_request(voter, gateway)
         admissions, is_closed = self._get_committed()
         if voter in admissions:
@@ -205,7 +222,7 @@ class CellLeader:
         if not self.is_leading:
             self._reports.last_report = None
         if not request.is_answer:  # or a backup's own reports would keep it leading
-            self._take_role()
+            self._take_role(sender)
         self._voting_time = min(self._voting_time, self._clock.now)
         if self.is_leading and sender != self._reports.recipient:
             self._router.send_report(sender, replace(self._build_report(), is_answer=True))
@@ -215,17 +232,20 @@ class CellLeader:
         self._announce_progress()
 
     def check_timeouts(self) -> None:
-        self._probe_leader()
-        is_awaited = self._store.fragments and not (self.is_leading or self._has_proposal())
-        if is_awaited and self._predecessors.check_predecessors():
-            self._take_role()
+        if self._is_leader_silent():
+            self._election.challenge_leader()
+            self._voting_time = min(self._voting_time, self._clock.now)
         if not self._is_voting:
+            if self._election.is_elected:
+                self._log.check_timeouts()
             return
         self._clock.schedule_tick()
-        candidates = self._cell.iterate_leaders(self._epoch.height)
-        was_leading, self.is_leading = self.is_leading, self._requests.should_lead(candidates)
+        if self._log.is_blocked:
+            self._election.handle_missing_quorum()
+        was_leading, self.is_leading = self.is_leading, self._election.should_lead()
         if was_leading != self.is_leading and not self._is_first_candidate:
             if self.is_leading:
+                self._takeover_time = self._clock.now
                 self._detector.ping_peers(self._cell.voters)  # a failure is rarely the only one
             self._presence.share_view(PeerSet.from_indices(self._log.read_accepted_admissions()))
         if not self.is_leading:
@@ -267,6 +287,8 @@ class CellLeader:
     def _add_announcement(self, voter: int, vote_id: VoteId) -> None:
         if not self._list_pending_voters():
             self._batch_time = self._clock.now
+            if self._clock.now < self._takeover_time + self._timing.batch_interval_seconds:
+                self._clock.schedule_check(self._clock.now)
         self._tracker.add_announcement(voter, vote_id, announcer=voter)
 
     def _answer_claims(self) -> None:
@@ -291,6 +313,9 @@ class CellLeader:
             self._tracker.progress_time, self._tracker.request_time
         )
         interval = min(max(interval, idle_seconds / 2), self._timing.max_retry_delay_seconds)
+        # The holders have sent a predecessor the receipts of the votes that are announced again.
+        if self._batch_time < self._takeover_time + self._timing.batch_interval_seconds:
+            interval = min(interval, self._detector.hedge_timeout_seconds / 2)
         if not self._clock.check_deadline(self._batch_time + interval):
             return
         self._batch_time = self._clock.now
@@ -303,17 +328,13 @@ class CellLeader:
                 if holder not in self._detector.suspected:
                     self._outbox.send_message(holder, request)
 
-    def _probe_leader(self) -> None:
-        """As the standby, ask for the role once the leader is overdue while votes arrive."""
-        leaders = self._presence.present_leaders
-        if leaders[1:] != [self._index] or self.is_leading or not self._store.fragments:
-            return
-        if self._get_committed()[1]:  # its replies may now wait behind the labels
-            return
-        if (vote_count := len(self._store.fragments)) != self._leader_wait[0]:
-            self._leader_wait = (vote_count, self._clock.now)
-        if not self._detector.probe_peer(leaders[0], self._leader_wait[1]):
-            self._take_role()
+    def _is_leader_silent(self) -> bool:
+        vote_count = len(self._store.fragments)
+        if not vote_count or self.is_leading or self._has_proposal():
+            return False
+        return self._predecessors.check_predecessors(
+            self._election.iterate_candidates(), self._presence.absent, vote_count
+        )
 
     def _announce_progress(self) -> None:
         if self.is_leading and self._is_stalled:
@@ -327,10 +348,10 @@ class CellLeader:
     def _find_unannounced_voters(self) -> PeerSet:
         return self._unlisted - self._get_admitted_voters() - self._tracker.announced_voters
 
-    def _take_role(self) -> None:
+    def _take_role(self, sender: int) -> None:
         if self._index not in self._presence.acceptors:
             return
-        self._requests.add_request(self._cell.iterate_leaders(self._epoch.height))
+        self._election.add_request(sender)
         if not self._is_voting:
             self._voting_time = self._clock.now
             self._clock.schedule_check(self._clock.now)
@@ -384,7 +405,7 @@ class CellLeader:
             self._progress.send_progress(voter)
 
     def _send_admission(self, voter: int, vote_id: VoteId | None) -> None:
-        admission = Admission(self._epoch.height, vote_id, not self._requests.is_first_reachable)
+        admission = Admission(self._epoch.height, vote_id, self._election.is_backup)
         self._outbox.send_message(voter, admission)
 
     def _send_report(self) -> None:

@@ -29,6 +29,7 @@ from tallynet.protocol.records.cell_log import (
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import DurableAcceptor
 from tallynet.protocol.replication.ballots import Ballots
+from tallynet.protocol.replication.election import Election
 
 # A leader that was late for a moment is preempted by its standby, which has given way again by
 # then. Every round of a large fleet has such a cell, and waits for it. See
@@ -45,6 +46,7 @@ class CellReplicator:
         height: int,
         cell: Cell,
         acceptor: DurableAcceptor,
+        election: Election,
         on_commit: Callable[[Admissions], None],
     ) -> None:
         self._clock = environment.clock
@@ -56,6 +58,7 @@ class CellReplicator:
         self._height = height
         self._cell = cell
         self._acceptor = acceptor
+        self._election = election
         self._on_commit = on_commit
         self._leader: Leader | None = None
         self._ballots = Ballots(environment, random, FIRST_BACKOFF_SECONDS)
@@ -70,6 +73,10 @@ class CellReplicator:
     def is_blocked(self) -> bool:
         leader = self._leader
         return leader is not None and leader.is_blocked(self._detector.suspected)
+
+    @property
+    def is_preparing(self) -> bool:
+        return self._leader is not None and self.proposed is None and not self.is_blocked
 
     def read_accepted_admissions(self) -> Admissions:
         """Return the admissions in this peer's own log, which phase 1 will probably adopt."""
@@ -165,7 +172,8 @@ class CellReplicator:
 
     def _start_ballot(self) -> None:
         state = self._acceptor.state
-        ballot = self._ballots.create_ballot(state.promised)
+        if (ballot := self._election.request_ballot(self._ballots, state.promised)) is None:
+            return
         self._leader, self._lengths = Leader(ballot, self._cell.rule, state.log), {}
         self._send_to_holders(self._leader.prepare, log_length=0)
 
@@ -178,6 +186,7 @@ class CellReplicator:
     def _check_quorums(self, leader: Leader) -> None:
         leader.check_quorums(self._detector.suspected)
         if leader.is_prepared and self.proposed is None:
+            self._election.handle_quorum(leader.ballot)
             self.proposed, self._has_adopted_log = CellState(leader.entries), bool(leader.entries)
             if leader.entries:
                 self._outbox.count_mark(Mark.CELL_LOG_ADOPTED)

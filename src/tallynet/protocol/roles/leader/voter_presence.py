@@ -39,6 +39,7 @@ class VoterPresence:
         self._timing = timing = environment.identity.timing
         # An idle voter finds that its connection is broken at its next heartbeat, and then dials.
         self._redial_seconds = timing.heartbeat_interval_seconds + timing.dial_timeout_seconds
+        self._incumbents = environment.incumbents
         self._detector = detector
         self._epoch = epoch
         self._cell = cell
@@ -83,7 +84,9 @@ class VoterPresence:
             detector.watch_peer(voter, voting_time)
 
     def handle_announcement(self, voter: int, request: AdmitRequest) -> None:
-        leader = self._detector.find_unsuspected(self._cell.iterate_leaders(self._epoch.height))
+        leader = self._detector.find_unsuspected(
+            self._incumbents.iterate_leaders(self._cell, self._epoch.height)
+        )
         self._leases.handle_announcement(voter, request, leader)
 
     def request_leases(self, missing: PeerSet, pending: list[int], voting_time: float) -> None:
@@ -174,15 +177,13 @@ class VoterPresence:
         return max(check_time + self._redial_seconds, outage_time + timing.outage_timeout_seconds)
 
     def _set_connected_leaders(self, absent: PeerSet) -> None:
-        self._absent = absent
+        self.absent = absent  # according to the cell's leader
         self._connected_leaders = self._cell.list_connected_leaders(self._epoch.height, absent)
-        # The first of these leads, and the second is its standby.
-        self.present_leaders = [peer for peer in self._connected_leaders if peer not in absent][:2]
         self._update_dial_deadline()
 
     def _update_dial_deadline(self) -> None:
         """The voters pass over a leader that refuses connections, once they have pinged it."""
-        absent = self._absent | self._detector.refusing
+        absent = self.absent | self._detector.refusing
         is_dialled = self._index in self._cell.list_connected_leaders(self._epoch.height, absent)
         seconds = self._timing.dial_timeout_seconds
         if self._index not in self._connected_leaders:

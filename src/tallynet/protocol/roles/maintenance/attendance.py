@@ -13,6 +13,7 @@ class AttendanceReader:
     def __init__(self, environment: Environment, detector: FailureDetector, epoch: Epoch) -> None:
         self._clock = environment.clock
         self._outbox = environment.outbox
+        self._incumbents = environment.incumbents
         self._timing = environment.identity.timing
         self._detector = detector
         self._epoch = epoch
@@ -25,7 +26,7 @@ class AttendanceReader:
         if self._clock.now < self._reply_time + self._timing.poll_interval_seconds:
             return self._reply
         height = self._epoch.height
-        proposers = self._epoch.layout.iterate_proposers(height)
+        proposers = self._incumbents.iterate_proposers(self._epoch.layout, height)
         if (proposer := self._request.select_recipient(proposers)) is not None:
             self._outbox.send_message(proposer, AttendanceRequest(height))
         return None

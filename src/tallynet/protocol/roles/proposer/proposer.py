@@ -20,6 +20,7 @@ from tallynet.protocol.environment.detector import FailureDetector
 from tallynet.protocol.environment.disk import Disk
 from tallynet.protocol.environment.environment import Environment
 from tallynet.protocol.environment.marks import Mark
+from tallynet.protocol.messages.election import Priority
 from tallynet.protocol.messages.history import Decided, FreshnessRequest
 from tallynet.protocol.messages.membership import ChangeRequest
 from tallynet.protocol.messages.relay import CHOSEN_POLL_NUMBER, RelayReply
@@ -41,7 +42,7 @@ from tallynet.protocol.records.registry import compute_share
 from tallynet.protocol.records.serialization import RemoteProtocolError
 from tallynet.protocol.replication.acceptors import FleetAcceptor
 from tallynet.protocol.replication.ballots import MAX_BACKOFF_SECONDS, Ballots
-from tallynet.protocol.replication.role_requests import RoleRequests
+from tallynet.protocol.replication.election import Election
 from tallynet.protocol.roles.proposer.abort_policy import AbortPolicy
 from tallynet.protocol.roles.proposer.checkpoint_policy import CheckpointPolicy
 from tallynet.protocol.roles.proposer.fold_policy import FoldPolicy
@@ -72,6 +73,7 @@ class Proposer:
         random: Random,
         height_state: HeightState,
         acceptor: FleetAcceptor,
+        election: Election,
         relay: Relay,
         router: Router,
         history: History,
@@ -100,7 +102,8 @@ class Proposer:
         self._fold_policy = FoldPolicy(history)
         self._released = released
         self._start_time = self._clock.now
-        self._requests = RoleRequests(environment, detector)
+        self.election = election
+        self._router = router
         self._prover = FreshnessProver(environment, self._epoch)
         self._recovery = Recovery(environment, self._epoch)
         self._polls = polls = StablePolls(self._clock)
@@ -142,29 +145,42 @@ class Proposer:
         """Whether a released cell may have votes that no complete poll has shown."""
         return self._silent is None or self._released.has_silent_cell(self._silent)
 
+    def get_priority(self) -> Priority:
+        if self._is_blocked or (self._poll or self._leader) is None:
+            return Priority.NONE
+        if self._leader.entries if self._leader else self._has_value():
+            return Priority.PROPOSING
+        return Priority.NONE if self._is_poll_complete else Priority.POLLING
+
+    def list_followers(self) -> list[int]:
+        return self._router.list_top_senders()
+
+    def handle_rival_exit(self) -> None:
+        """The requests to the cells are repeated anyway."""
+
     def warm_up(self) -> None:
         """Run phase 1 before the first vote arrives."""
-        first = next(self._epoch.layout.iterate_proposers(self._epoch.height))
+        first = next(self.election.iterate_candidates())
         if first == self._index and not (self._poll or self._leader):
             self._start_poll()
 
     def handle_report(self, sender: int, report: CellReport) -> None:
         self.supervisor.handle_report(report)
         if not report.is_answer:
-            self._take_role()
+            self._take_role(sender)
             self._refuse_if_blocked(sender, report.cells)
         if report.is_voting and report.cells - report.waiting_cells:
             self._clock.schedule_check(self._clock.now)
 
     def handle_freshness_request(self, sender: int, request: FreshnessRequest) -> None:
         self._prover.requests.add_request(sender, request)
-        self._take_role()
+        self._take_role(sender)
         self._clock.schedule_check(self._ballots.start_time)
         self._refuse_if_blocked(sender, NO_PEERS)
 
     def handle_change_request(self, sender: int, request: ChangeRequest) -> None:
         self._changes.handle_request(sender, request)
-        self._take_role()
+        self._take_role(sender)
 
     def submit_recovery(self, plan: RecoveryPlan) -> str:
         """Return what keeps the order from taking effect, or "" if nothing is known to."""
@@ -185,11 +201,11 @@ class Proposer:
         has_work = (
             self._prover.has_work or self._changes or self._returned.peers or self._folds.has_work
         )
-        if not (self.supervisor.is_voting or has_work or self.supervisor.losses.has_reports):
+        has_work = has_work or self.supervisor.losses.has_reports or self.election.is_elected
+        if not (self.supervisor.is_voting or has_work):
             return
         self._clock.schedule_tick()
-        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
-        if not self._requests.should_lead(candidates):
+        if not self.election.should_lead():
             self._leader = self._poll = None  # requests are repeated to the peer that does lead
             return
         self.supervisor.check_timeouts()
@@ -197,7 +213,6 @@ class Proposer:
             self._folds.demand_open_sum()
         self._folds.check_timeouts()
         self._renew_ballot()
-        self._ballots.extend_backoff(self._acceptor.state.promised)
         leader = self._leader
         if leader is not None and not leader.entries:
             if self._is_poll_complete and self._changes.removal_time <= self._request_time:
@@ -229,9 +244,8 @@ class Proposer:
             refusal = RouteRefused(self._epoch.height, self._child_level, cells, self._index)
             self._outbox.send_message(sender, refusal)
 
-    def _take_role(self) -> None:
-        candidates = self._epoch.layout.iterate_proposers(self._epoch.height)
-        self._requests.add_request(candidates)
+    def _take_role(self, sender: int) -> None:
+        self.election.add_request(sender)
         self._clock.schedule_tick()
 
     def _needs_poll(self) -> bool:
@@ -284,6 +298,15 @@ class Proposer:
         voters = self._released.find_recoverable_voters(self._evidence.inventory)
         return bool(voters - self.supervisor.admitted)
 
+    def _has_value(self) -> bool:
+        """Return whether phase 1 is all that this peer lacks for a proposal."""
+        return bool(self._acceptor.state.log.entries) or self.supervisor.has_tally
+
+    def _request_ballot(self, promised: Ballot) -> Ballot | None:
+        if self._recovery.is_active:
+            return self._ballots.create_ballot(promised)
+        return self.election.request_ballot(self._ballots, promised, self._has_value())
+
     def _start_poll(self) -> None:
         state = self._acceptor.state
         if (
@@ -291,7 +314,9 @@ class Proposer:
             or self._ballot == state.log.ballot
             or self._ballot < state.promised
         ):
-            self._ballot, self._leader = self._ballots.create_ballot(state.promised), None
+            if (ballot := self._request_ballot(state.promised)) is None:
+                return
+            self._ballot, self._leader = ballot, None
         self._ballots.delay_poll()
         rule = self._recovery.rule if self._recovery.is_active else self._epoch.layout.fleet_rule
         self._poll = Leader(self._ballot, rule, state.log)
@@ -331,6 +356,8 @@ class Proposer:
             return
         leader.check_quorums(message.unreachable)
         if leader.is_prepared:
+            if not was_prepared:
+                self.election.handle_quorum(leader.ballot)
             self._leader, self._poll, self._is_blocked = leader, None, False
             # A duplicate stays one, also while its reporter has not answered the newest poll.
             duplicates = HandoverEvidence(duplicate_indices=self._evidence.duplicate_indices)
@@ -347,6 +374,7 @@ class Proposer:
             self._abandon_ballot()
         elif message.is_complete and (message.is_accept or not leader.is_prepared):
             self._is_blocked = True
+            self.election.handle_missing_quorum()
             self._polls.reset_timeout()
             self.supervisor.record_poll(has_quorum=False)
             self.supervisor.describe_responders(

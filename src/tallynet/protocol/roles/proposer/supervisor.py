@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from tallynet.consensus.messages import NO_BALLOT
 from tallynet.consensus.peer_set import NO_PEERS, PeerSet
 from tallynet.consensus.quorum import Responders
 from tallynet.protocol.environment.detector import FailureDetector
@@ -85,6 +86,7 @@ class Supervisor:
         self._height_state = height_state
         self._router = router
         self._tally_timeout_seconds = tally_timeout_seconds
+        self._incumbents = environment.incumbents
         self._detector = detector
         self._retries = detector.create_retries()
         self._report = CellReport(self._epoch.height)  # all that have arrived, merged
@@ -152,12 +154,16 @@ class Supervisor:
         return not self._find_open_cells() - self.blocked_cells
 
     @property
+    def has_tally(self) -> bool:
+        return self._get_tally() is not None
+
+    @property
     def awaits_storage(self) -> bool:
         """Whether the closed round has long been waiting for servers to store or supply a sum."""
         deadline = self._start_times[Phase.TALLYING] + self._timing.abort_timeout_seconds
         return self._clock.now > deadline and bool(
             self.losses.list_proven_losses(LossKind.SUM)
-            or (self._epoch.ledger.has_recovered_batch and self._has_tally())
+            or (self._epoch.ledger.has_recovered_batch and self._is_tally_waiting())
         )
 
     @property
@@ -324,7 +330,7 @@ class Supervisor:
             reason = "too few keepers of the round's stored sum are reachable"
             can_drop = self._can_drop_sum(sum_losses[-1].silent_sources)
             return Abort(reason, AbortCause.LOST_SUM, drops_sum=True) if can_drop else None
-        if self._has_tally():
+        if self._is_tally_waiting():
             return None  # only a recovery, or the storage of its votes, delays the `Final`
         if self._clock.now > self._start_times[Phase.TALLYING] + self._tally_timeout_seconds:
             reason = describe_tally_timeout(self._tally_timeout_seconds)
@@ -340,7 +346,7 @@ class Supervisor:
             is_proven or (has_quorum and self.is_closing)
         )
 
-    def _has_tally(self) -> bool:
+    def _is_tally_waiting(self) -> bool:
         is_waiting = bool(self._epoch.ledger.released) and self._phase is Phase.TALLYING
         return is_waiting and self._get_tally() is not None
 
@@ -371,9 +377,10 @@ class Supervisor:
         if self._phase is Phase.TALLYING and runner.get_output(root) and not self._get_tally():
             runner.end_speculation()
         # If a peer of the layout is gone, some output will probably never be pushed. One that has
-        # just fallen silent is found only by the requests.
+        # just fallen silent is found only by the requests. No executor knows of an election.
         delay = min(self._detector.hedge_timeout_seconds, self._timing.pull_delay_seconds)
-        if unreachable & self._epoch.layout.reachable:
+        is_elected = self._incumbents.get_ballot(self._epoch.height, None) != NO_BALLOT
+        if is_elected or unreachable & self._epoch.layout.reachable:
             delay = 0
         if not self._clock.check_deadline(self._start_times[Phase.TALLYING] + delay):
             return

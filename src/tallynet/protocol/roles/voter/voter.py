@@ -65,6 +65,7 @@ class Voter:
         self._outbox = environment.outbox
         self._index = environment.identity.index
         self._timing = environment.identity.timing
+        self._incumbents = environment.incumbents
         self._detector = detector
         self._disk = disk
         self.admitted_id: VoteId | None = disk.read_row(Key(Table.ADMISSION, epoch.height))
@@ -242,9 +243,11 @@ class Voter:
         self._clock.schedule_tick()
         digest = self._saved.digest
         # The detector ignores a report about a leader that it has just heard, so that is probed.
-        is_replaced = self._cell.get_first_leader(height) in self._absent
+        is_replaced = next(self._incumbents.iterate_leaders(self._cell, height)) in self._absent
         wait_start = self._view_time if is_replaced and not self._is_answered else None
-        leader = self._detector.select_peer(self._cell.iterate_leaders(height), wait_start)
+        leader = self._detector.select_peer(
+            self._incumbents.iterate_leaders(self._cell, height), wait_start
+        )
         if leader is not None:
             self._request_admission(None, leader, digest)
         for other in () if self._is_answered else self._select_other_leaders(leader):
@@ -266,7 +269,7 @@ class Voter:
             return others
         delay = self._timing.takeover_delay_seconds  # each backup is asked for twice as long
         backup = self._detector.select_backup(
-            self._cell.iterate_leaders(self._epoch.height),
+            self._incumbents.iterate_leaders(self._cell, self._epoch.height),
             self._denial_times[leader] - delay,
             period_seconds=2 * delay,
         )

@@ -27,6 +27,7 @@ class Router:
         self._clock = environment.clock
         self._outbox = environment.outbox
         self._timing = environment.identity.timing
+        self._incumbents = environment.incumbents
         self._detector = detector
         self._height = epoch.height
         self._layout = epoch.layout
@@ -63,10 +64,10 @@ class Router:
 
     def iterate_candidates(self, level: int, cell_index: int) -> Iterator[int]:
         if level == 0:
-            leaders = self._layout.cells[cell_index].iterate_leaders(self._height)
+            leaders = self._incumbents.iterate_leaders(self._layout.cells[cell_index], self._height)
             return filter(self._layout.fleet_rule.members.__contains__, leaders)
         if level == self.top_level:
-            return self._layout.iterate_proposers(self._height)
+            return self._incumbents.iterate_proposers(self._layout, self._height)
         return self._layout.iterate_workers(mix_integers(level, cell_index // self._radix**level))
 
     def select_server(
@@ -113,6 +114,14 @@ class Router:
             returned=report.returned - servers,
             blocked_cells=report.cells,
         )
+
+    def list_top_senders(self) -> list[int]:
+        """Return the peers that report to the proposer, or are first to do so."""
+        level = self.top_level - 1
+        groups = (group for group, _ in self.split_cells(level, self.all_cells))
+        servers = (self.iterate_candidates(level, group.get_lowest()) for group in groups)
+        first = (self._detector.find_unsuspected(candidates) for candidates in servers)
+        return [*self._top_reports, *(peer for peer in first if peer is not None)]
 
     def list_top_reports(self) -> list[CellReport]:
         """Return the last report of each peer that still reports to this one as the proposer."""

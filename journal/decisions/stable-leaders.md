@@ -1,0 +1,67 @@
+# Stable leaders with a pre-vote
+
+All figures are simulated.
+
+## Problem
+
+Each role belonged to the first candidate that a peer reached. So a restarting proposer took its role back before any successor had finished
+([hang-221](../bugs/hang-221-crash-loop-of-a-proposer.md)), and every peer that was asked to lead raised a ballot ([hang-74](../bugs/hang-74-proposers-preempt-slow-phases.md)).
+A takeover was also slow: it needed a suspicion, since one observer's short timeout would have started a duel.
+
+## What etcd does
+
+We read `Step` in `raft.go` of etcd-io/raft. A pre-vote changes no term. A follower that has heard its leader within the election timeout ignores both kinds of vote
+request, unless the campaign is a transfer, which the old leader starts with `MsgTimeoutNow`. That lease rests on heartbeats from the leader to every follower.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A lease at every acceptor, as in etcd | The proposer has 1,000 acceptors and sends no heartbeats. A lease that starts with each broadcast would delay a takeover by its whole length. |
+| A poll without a ballot over the relay tree | A relay node keeps one request, so pre-votes would displace the leader's. It also adds a pass through the tree to each takeover. |
+| Follow the owner of the highest promised ballot | The blocked side of a partition has the highest ballot, and would lead after the heal. |
+| Count restarts at each peer | Tried three times before; peers disagreed. |
+| The candidate alone asks the leader | One round trip less, but one lossy link deposes a leader. |
+| **Five electors ask the leader when a candidate asks them** | Chosen. It costs nothing until a peer misses the leader, and the fan-in is constant. |
+
+The electors are a sample, so a majority of them may be gone while the log has a quorum. A silent elector therefore counts as a grant. That is safe, since an election only decides
+who starts a ballot; no rule of `consensus/` changed, and no model. A candidate that has no quorum can thus win a pre-vote. It does not become the incumbent, which needs phase 1.
+
+## Priorities
+
+Under partial links, some voters reach only a backup, and a strict lease would never admit them. So a pre-vote compares priorities (`messages/election.py`).
+A backup whose requesters miss the leader may start a ballot beside an idle leader, but not during another peer's phase, and it does not become the incumbent.
+A proposer with the result outranks one that only polls, which keeps [hang-141](../bugs/hang-141-result-proposed-in-superseded-ballot.md) fixed.
+
+This replaced the extension of a backoff for each competitor, the backoff after a first preemption, and the relay's deferral of other ballots.
+
+## What was wrong
+
+- **Twelve proposers with the result never finished.** A granted candidate did not know the highest ballot, was refused at once, and lost its turn. Replies now carry that ballot.
+- **The standby's own suspicion made it a backup.** It then preempted a leader that all electors had just confirmed. Its watch now only starts a pre-vote.
+- **A process that restarted within a round trip won the tie** against its successor. It now has the lowest priority.
+- **Cell leaders probed the proposer during any proposal.** On a slow link they elected a successor, and the labels were sent again. They now do so only for up to four chunks.
+- **The relay deferred the elected proposer's ballot** for 6 s, for a transfer whose source had just been found silent.
+- **hang-110 was fixed by luck.** One request during a brief suspicion subtracted the whole gap since the previous request. The backup's timer now runs backwards only while it suspects.
+
+## Takeover at the end of a round
+
+150 peers of `live_fleet_control`, 8 s of voting, one seed. The peer falls silent so many seconds after the last submit. The figure is p99 of the labels; about 1.0 s without a fault.
+
+| role | silent at | before | election | with the further changes |
+| --- | --- | --- | --- | --- |
+| the last voter's leader | -0.5 | 3.33 | 2.54 | 2.00 |
+| | 0 | 3.42 | 2.96 | 2.50 |
+| | 0.2 to 0.3 | 3.34 | 3.47 | 2.89 |
+| | as it closes | 3.32 | 4.86 | 1.0 to 2.4 |
+| proposer | -0.5 to 0.2 | 2.3 to 2.7 | 2.3 to 2.4 | 2.3 to 2.4 |
+| | during its Accept | 3.5, 7.7 | not hit | 2.8 to 3.7 |
+
+The election alone gains little: two hedge timeouts replace one and a suspicion of 1 s. The further changes were a successor that asks for receipts at once, a standby that
+keeps probing after the close, and cell leaders that probe the proposer once a small proposal is late.
+
+## Not done
+
+- A cell's fourth and later candidates are never elected, since outbound-only voters stay connected to the first three. They lead after a suspicion, as before.
+- A backup still admits votes in ballots of its own. Forwarding its requests through an elector would end those duels too.
+- The heartbeat root is the first reachable candidate, not the incumbent.
