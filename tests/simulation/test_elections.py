@@ -2,6 +2,7 @@
 
 import pytest
 
+from tallynet.protocol.environment.disk_record import DiskOrigin
 from tallynet.protocol.environment.marks import Mark
 from tallynet.protocol.messages.election import (
     LeaderNotice,
@@ -30,7 +31,7 @@ PREEMPTIONS = (Mark.CELL_LEADER_PREEMPTED, Mark.PROPOSER_PREEMPTED)
 def start_second_round():
     simulation = start_network(PEER_COUNT, FIXED_RATES)
     run_round(simulation, range(PEER_COUNT))
-    simulation.scheduler.advance_time(3)
+    simulation.scheduler.advance_time(2 * FIXED_RATES.heartbeat_interval_seconds)  # for round trips
     return simulation
 
 
@@ -83,6 +84,7 @@ def test_returning_leader_follows_its_successor(role, is_restarted):
     admit_votes(simulation, others[:3])
     if is_restarted:
         simulation.stop_peers([leader])
+        simulation.nodes[leader].storage.origin = DiskOrigin.CURRENT
     else:
         simulation.cut_off_peers([leader])
     admit_votes(simulation, others[3:6])

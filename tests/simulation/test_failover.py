@@ -25,6 +25,7 @@ from tallynet.protocol.placement import layout
 from tallynet.protocol.records.cell_log import CellEntry
 from tallynet.protocol.records.serialization import encode_value
 from tallynet.protocol.replication.acceptors import CELL_LOG, read_acceptor_state
+from tallynet.protocol.roles.leader.predecessor_watch import PredecessorWatch
 from tallynet.simulation.frames import get_fault_type
 from tallynet.simulation.network import Cut
 from tallynet.simulation.scenario import build_member
@@ -248,7 +249,8 @@ def test_holder_adopts_its_log_only_if_the_hash_matches(adopted_voter, expected_
     assert state.log.ballot.counter == expected_counter
 
 
-def test_cell_leader_repeats_no_entry_while_replies_arrive():
+def test_cell_leader_repeats_no_entry_while_replies_arrive(monkeypatch):
+    monkeypatch.setattr(PredecessorWatch, "check_predecessors", lambda *_: False)
     timing = Timing(ping_timeout_seconds=60, measurement_interval_seconds=0)
     simulation = start_network(8, timing)
     epoch = simulation.chain.epoch

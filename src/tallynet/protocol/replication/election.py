@@ -85,6 +85,7 @@ class Election:
         self._wait_time = math.inf  # since when this peer's pre-votes fail
         self._forwarded: dict[int, PreVote] = {}  # by candidate
         self._highest_ballot = NO_BALLOT
+        self._had_ballot = False
         self._granted_peer: int | None = None
         self._redirected_peers: set[int] = set()
         self._refusal_time = math.inf  # when the present ballot first delayed a required rival
@@ -160,6 +161,7 @@ class Election:
         if self._has_grant or not self._is_server:  # no acceptor answers an outbound-only peer
             self._has_grant, self._refusal_time, self._wait_time = False, math.inf, math.inf
             self._highest_ballot = ballots.create_ballot(max(promised, self._highest_ballot))
+            self._had_ballot = True
             return self._highest_ballot
         priority = Priority.RESULT if has_result else Priority.REQUIRED
         # A backup's suspicion may be stale, so it overrides a leader only at the second try.
@@ -263,7 +265,11 @@ class Election:
             self._height, self._cell_index, self._index, priority, self._incumbent
         )
         electors = list(dict.fromkeys([*self._electors, self._index]))
-        self._pre_vote = PreVote(self._environment, self._detector, request, electors)
+        # After a preemption, the electors may seem silent only until a heal has reconnected them.
+        seconds = self._timing.ping_interval_seconds if self._had_ballot else 0.0
+        self._pre_vote = PreVote(
+            self._environment, self._detector, request, electors, min_silence_seconds=seconds
+        )
         self._clock.schedule_check(self._clock.now)
 
     def _finish_pre_vote(self, own_priority: Priority, rival_priority: Priority) -> None:

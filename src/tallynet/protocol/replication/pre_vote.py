@@ -25,6 +25,7 @@ class PreVote:
         request: PreVoteRequest,
         peers: Collection[int],
         priority: Priority = Priority.NONE,
+        min_silence_seconds: float = 0.0,
     ) -> None:
         """`priority` is that of a rival which is already known."""
         self._clock = environment.clock
@@ -34,6 +35,7 @@ class PreVote:
         self.request = request
         self._priority = priority
         self._start_time = self._clock.now
+        self._silence_seconds = max(min_silence_seconds, detector.hedge_timeout_seconds)
         self._pending_peers = set(peers)
         # A majority of the electors suffices, since any two share one. Every rival must answer.
         self._missing_count = len(peers) if request.is_forwarded else len(peers) // 2 + 1
@@ -53,9 +55,7 @@ class PreVote:
             return self._priority
         if set(filter(self._is_silent, sorted(self._pending_peers))) == self._pending_peers:
             return self._priority
-        timeout = max(
-            self._timing.initial_hedge_timeout_seconds, 2 * self._detector.hedge_timeout_seconds
-        )
+        timeout = 2 * max(self._timing.initial_hedge_timeout_seconds, self._silence_seconds)
         # A peer that is neither silent nor answers may be a leader whose uplink is full.
         is_expired = self._clock.check_deadline(self._start_time + timeout)
         return max(self._priority, Priority.LEADER) if is_expired else None
@@ -63,8 +63,10 @@ class PreVote:
     def _is_silent(self, peer: int) -> bool:
         """An earlier suspicion may be from a partition that has healed since."""
         detector, start_time = self._detector, self._start_time
-        if detector.probe_peer(peer, start_time):
+        is_responsive = detector.probe_peer(peer, start_time)
+        if peer == self._index or (is_responsive and detector.was_heard_since(peer, start_time)):
             return False
         if peer in detector.refusing or detector.has_failed_since(peer, start_time):
             return True
-        return self._clock.check_deadline(start_time + detector.hedge_timeout_seconds)
+        seconds = self._silence_seconds + detector.delays.get_delay(peer)
+        return self._clock.check_deadline(start_time + seconds)
