@@ -37,7 +37,8 @@ class InputRequester:
         self._store = store
         self._table = table
 
-    def request_input(self, job: Job, edge: Edge) -> None:
+    def request_input(self, job: Job, edge: Edge, is_streamed: bool) -> None:
+        """The end of a streamed input is probably in transit, so its sender is probed at first."""
         key = (edge, self._store.current_height)  # a decision can change the candidates
         executor: int | None
         if job.kind is TaskKind.STORE:  # a complete tally needs a permission to travel
@@ -60,7 +61,8 @@ class InputRequester:
             executor = self._plan.get_owner(edge.task)
             if (substitute := job.executors.pop(key, executor)) != executor:
                 self.send_request(job, edge, substitute)  # it stops
-        if self._detector.watch_peer(executor):
+        send_time = job.demand_start + is_streamed * self._detector.hedge_timeout_seconds
+        if self._detector.watch_peer(executor) and self._clock.check_deadline(send_time):
             self.send_request(job, edge, executor)
 
     def send_request(self, job: Job, edge: Edge, executor: int) -> None:

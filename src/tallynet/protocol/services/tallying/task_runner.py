@@ -326,14 +326,8 @@ class TaskRunner:
         else:
             self._start_if_ready(job)
         for edge, output in job.inputs.items():
-            # The last increment of a stream is pushed by two senders.
-            if output is None and (
-                edge not in self.streams.buffers
-                or self._clock.check_deadline(
-                    job.demand_start + self._detector.hedge_timeout_seconds
-                )
-            ):
-                self._requester.request_input(job, edge)
+            if output is None:
+                self._requester.request_input(job, edge, is_streamed=edge in self.streams.buffers)
 
     def _find_waiting_jobs(self, edge: Edge) -> list[Job]:
         if self._is_current:  # a pushed input can arrive before its task has a job
